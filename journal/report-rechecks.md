@@ -51,11 +51,29 @@ that arrives with its report between the two queries would lose that report. Lis
 | An administrator had skipped the query | Alert | A note one second after the release would undo a person's decision |
 | A release before 0.2.1 made the report | Alert | Its overlay's UID depends on attributes that are erased. A note for the report alone would end the alert and leave the overlay |
 
-The alert is stored before the note is sent, together with the mark that lets a resend of the image get a new report. The note copies the patient from the
-PACS's answer: the spool has no name by then, and an old one would revert an update. Its UIDs depend on the instances that it lists, so a repetition after a crash adds no instance.
+The alert is stored before the note is sent, together with the mark that lets a resend of the image get a new report. The note's UIDs depend on the instances
+that it lists, so a repetition after a crash adds no instance.
+
+The first version ended the alert when the image returned, which left a right report hidden and nobody told. A note cannot be undone, and the spool has no pixels for a new report, so the alert
+`report_rejected` now lasts until a resend supersedes the request. It rests on a mark that precedes the note, because a PACS can store a note whose response is lost.
+A new SOP instance UID for the same pixels still retracts a right report: no query can tell that from a replaced image.
 
 A PACS that forwards everything returns the note, and a note 113037 holds every undelivered report of its study. The gateway recognises its own by the Series
 Description. A check of the derived UID would be exact, but Orthanc gives each instance new UIDs when it changes a patient.
+
+## Whose note it is
+
+The first version copied the patient from the PACS's answer, on the wrong guess that an answer is lossless. Orthanc answers in Latin-1 and drops other characters: a note
+for `Ж4712` was stored under `4712`, which put the study under two patients, and `Łukasz^Żółć` became `ukasz^ó`.
+
+| Option | Consequence |
+|---|---|
+| The spool's Patient ID and issuer | Adds the former patient to a study that has moved since. The spool has no name by then. Not built |
+| The answer, if it is in UTF-8 or ASCII | A lossy answer can be both. Not built |
+| An empty name | A PACS may take it as an update, or as another patient. Not built |
+| **The answer, if it equals the spool's ID, issuer and 16-bit digest of the name, and a query with that ID and issuer finds the study** | Otherwise only the alert, also after a real update of the name, or with a PACS that adds or omits issuers. One lossy name in 65,536 passes, under the right ID |
+
+Text that the spool cannot confirm stays empty.
 
 ## Sharing the PACS with reports
 
@@ -72,6 +90,14 @@ The queries, the notes and the stored state depend on no result, and no server t
 
 `erase` deletes first, and then rechecks from the records that it has read, for at most 10 s. In the other order a slow PACS would delay an erasure, and a report could
 leave meanwhile. It names every other orphaned request, since any of them may be this patient's. That replaces a link between pictures, which no sketch can make for a Secondary Capture.
+
+That list was up to a day old, and did not say so: directly after a correction in Orthanc, `erase` for the right patient printed only "nothing matches".
+
+| Option | Consequence |
+|---|---|
+| Recheck every request | About 20 minutes per 100,000 for each erasure. Not built |
+| **Ask the PACS for the patient's studies, and recheck their requests** | One more query. Finds a correction that keeps the study's UID |
+| **State the list's age** | Covers every other correction, and a failed query. `recheck_interval_s` would understate it after an outage, so the schedule stores the start of its last complete sweep |
 
 ## Cost
 

@@ -1,5 +1,9 @@
 """No correction in a real Orthanc leaves a report apart from its image without an alert. Orthanc ignores notes."""
 
+import json
+import re
+import time
+
 import pytest
 from conftest import wait_until
 from mock_pacs import create_scan
@@ -74,3 +78,55 @@ def test_no_report_stays_apart_from_its_image_without_an_alert(site, timing, kin
         for instance_id in misfiled_instances.values():
             site.orthanc.send_request(f"/instances/{instance_id}", method="DELETE")
         wait_until(lambda: not list_alerts(site, request["request_id"]), 120)
+
+
+@pytest.mark.parametrize(
+    ("sent_id", "patient_id", "name"),
+    [("Ж4712", "Ж4712", "Doe^Jane"), ("P4713", "P4713", "Łukasz^Żółć"), ("4714", "Ж4714", "Doe^Jane")],
+)
+def test_note_adds_no_patient_and_no_name_to_the_study(site, sent_id, patient_id, name):
+    """Orthanc answers in Latin-1, and drops every other character."""
+    scan = create_scan(int(patient_id[1:]), SpecificCharacterSet="ISO_IR 192", PatientID=sent_id, PatientName=name)
+    resources = site.archive_instance(scan)
+    site.send_to_gateway(scan)
+    assert site.wait_for_attempt(scan) == "delivered"
+    if patient_id != sent_id:
+        site.correct_image("same_uids", scan, resources, patient_id)
+    site.orthanc.send_request(f"/instances/{list_instances(site)[scan.SOPInstanceUID]}", method="DELETE")
+
+    def is_alert_final():
+        (request,) = run_command(site.gateway, "find", study_instance_uid=scan.StudyInstanceUID)
+        state = request.get("recheck", {})
+        return state.get("alert") == "image_absent" and "being sent" not in state["alert_detail"]
+
+    wait_until(is_alert_final, 120)
+    instance_ids = list_instances(site, StudyInstanceUID=scan.StudyInstanceUID).values()
+    instances = [json.loads(site.orthanc.send_request(f"/instances/{key}/simplified-tags")) for key in instance_ids]
+    assert {(instance["PatientID"], instance["PatientName"]) for instance in instances} == {(patient_id, name)}
+
+
+def test_erasure_names_a_corrected_request_or_says_which_corrections_it_may_miss(run_twinfer, start_cluster, tmp_path):
+    """With the default schedule. Orthanc gives a moved series new UIDs, so nothing links it to its request."""
+    with start_site(run_twinfer, start_cluster, tmp_path) as site:
+        scans = {
+            kind: create_scan(seed, PatientID=f"FORMER-{seed}")
+            for seed, kind in enumerate(["same_uids", "moved_series"])
+        }
+        resources = {kind: site.archive_instance(scan) for kind, scan in scans.items()}
+        for scan in scans.values():
+            site.send_to_gateway(scan)
+            assert site.wait_for_attempt(scan) == "delivered"
+        wait_until(lambda: site.gateway.get_metric('dicom_rechecks_total{outcome="confirmed"}') >= 2, 120)
+        for kind, scan in scans.items():
+            site.correct_image(kind, scan, resources[kind], kind)
+        correction_time = time.monotonic()
+
+        (request,) = run_command(site.gateway, "find", patient_id=scans["same_uids"].PatientID)
+        warnings = site.gateway.run_requests_command("erase", "--patient-id", "same_uids", check=False).stderr
+        assert request["request_id"] in warnings
+
+        (request,) = run_command(site.gateway, "find", patient_id=scans["moved_series"].PatientID)
+        correction_age_s = time.monotonic() - correction_time
+        warnings = site.gateway.run_requests_command("erase", "--patient-id", "moved_series", check=False).stderr
+        age_s = int(re.search(r"neither erased nor named .* in the last (\d+) s", warnings)[1])
+        assert request["request_id"] in warnings or age_s >= correction_age_s

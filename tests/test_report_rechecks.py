@@ -277,6 +277,49 @@ def test_image_that_returns_gets_a_new_report_when_it_is_sent_again(gateway):
     assert modalities == ["CR", "KO", "OT", "SR"]
 
 
+@each_kind_of_pacs
+@pytest.mark.parametrize("is_note_confirmed", [True, False], ids=["confirmed_note", "unconfirmed_note"])
+def test_image_that_returns_after_a_note_is_alerted_until_it_is_sent_again(gateway, obeys_notes, is_note_confirmed):
+    index, scan = gateway.pacs.index, deliver_scan(gateway)
+    index.obeys_rejection_notes = obeys_notes
+
+    def store_note_and_restore_image(note):
+        index.add_instances(note, scan)
+        return SUCCESS if is_note_confirmed else OUT_OF_RESOURCES
+
+    index.select_note_status = store_note_and_restore_image
+    index.remove_instances(scan)
+    wait_until(lambda: index.rejected_uids >= set(list_result_uids(gateway, scan)), 120)
+    wait_for_further_rechecks(gateway, scan)
+    assert [report["recheck"]["alert"] for report in list_alerts(gateway)] == ["report_rejected"]
+    assert "send it again" in gateway.run_requests_command("find", "--patient-id", scan.PatientID).stdout
+    submit_scan(gateway, scan)
+    wait_until(lambda: len(list_result_uids(gateway, scan)) == 4 and not list_alerts(gateway), 120)
+
+
+@pytest.mark.parametrize(
+    "answer", [{"PatientID": "4712"}, {"IssuerOfPatientID": "ST"}, {"PatientName": "ukasz^ó"}], ids="".join
+)
+def test_lossy_answer_about_the_patient_gives_an_alert_and_no_note(gateway, answer):
+    patient = {"PatientID": f"Ж4712{next(iter(answer))}", "IssuerOfPatientID": "ŐST", "PatientName": "Łukasz^Żółć"}
+    scan = deliver_scan(gateway, SpecificCharacterSet="ISO_IR 192", **patient)
+    with gateway.pacs.index.lock:
+        move_series(gateway, scan)
+        gateway.pacs.index.move_study(scan.StudyInstanceUID, **answer)
+    wait_for_recheck(gateway, scan, lambda state: state["alert"] == "image_absent")
+    wait_for_further_rechecks(gateway, scan)
+    assert not list_notes(gateway, scan)
+    assert "could add a patient" in find_request(gateway, scan)["recheck"]["alert_detail"]
+
+
+def test_note_has_no_unconfirmed_text_of_the_answer(gateway):
+    scan = deliver_scan(gateway, SpecificCharacterSet="ISO_IR 192", AccessionNumber="Ж17")
+    gateway.pacs.index.move_study(scan.StudyInstanceUID, AccessionNumber="17")
+    move_series(gateway, scan)
+    (note,) = wait_until(lambda: list_notes(gateway, scan), 120)
+    assert (note.PatientID, note.AccessionNumber) == (scan.PatientID, "")
+
+
 def test_report_that_an_administrator_has_released_without_its_image_gets_an_alert_and_no_note(gateway):
     with reject_associations(gateway.pacs):
         submit_scan(gateway, scan := create_patient_scan())

@@ -1,6 +1,8 @@
 // twinfer requests: finds, explains, cancels and erases the requests of a patient or study on a running gateway.
 #include <fmt/ranges.h>
 
+#include <cmath>
+
 #include "cli/command.h"
 #include "cli/field_output.h"
 #include "cli/gateway_client.h"
@@ -96,7 +98,9 @@ void print_recheck(const Json& recheck) {
   if (!recheck.at("rejected_instance_uids").empty()) {
     fmt::print("  a rejection note lists its instances {}\n", join_uids("rejected_instance_uids"));
   }
-  if (!recheck.at("alert").is_null()) {
+  if (recheck.at("alert") == "report_rejected") {
+    fmt::print("  alert (report_rejected): {}\n", get_text(recheck, "alert_detail"));
+  } else if (!recheck.at("alert").is_null()) {
     fmt::print("  misfiled ({}): {}; remove the instances {} in the PACS\n", get_text(recheck, "alert"),
                get_text(recheck, "alert_detail"), join_uids("misfiled_instance_uids"));
   }
@@ -149,6 +153,16 @@ void print_matches(const Json& matches, const Operation& operation) {
              is_cut ? ", of which the newest are listed" : "");
 }
 
+void warn_of_recent_corrections(const Json& age_s) {
+  fmt::print(
+      stderr, "warning: a request under a former patient may be neither erased nor named {}\n",
+      age_s.is_number()
+          ? fmt::format("if the PACS has corrected its image in the last {:.0f} s, or if its recheck has failed; "
+                        "repeat this command once that time no longer includes the correction",
+                        std::ceil(age_s.get<double>()))
+          : "after a correction in the PACS, since the gateway has not rechecked every request there");
+}
+
 Status run_operation(const RequestsOptions& options, const Operation& operation) {
   TWINFER_ASSIGN_OR_RETURN(const GatewayClient gateway, GatewayClient::create(options.gateway));
   TWINFER_ASSIGN_OR_RETURN(
@@ -172,6 +186,9 @@ Status run_operation(const RequestsOptions& options, const Operation& operation)
                "this patient's; see them with find --request-id: {}{}\n",
                ids.size(), fmt::join(std::span(ids).first(std::min(ids.size(), kMaxPrintedIdCount)), " "),
                ids.size() > kMaxPrintedIdCount ? " and more, which --json lists" : "");
+  }
+  if (operation.route == std::string_view("erase") && !options.selector.contains("request_id")) {
+    warn_of_recent_corrections(matches.value("orphaned_list_age_s", Json()));
   }
   if (matches.at("requests").empty() && matches.at("exclusions").empty()) {
     return Error{ErrorCode::kNotFound,

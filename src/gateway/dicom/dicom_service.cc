@@ -53,8 +53,13 @@ Status DicomService::start_interfaces(HttpServer& http_server) {
   return listener_->start_listening(*config_.listen_address);
 }
 
-std::vector<RecheckedRequest> DicomService::recheck_requests(std::vector<RecheckedRequest> requests) {
-  return rechecker_ ? rechecker_->recheck_requests(std::move(requests)) : std::move(requests);
+std::vector<RecheckedRequest> DicomService::recheck_requests(std::vector<RecheckedRequest> requests,
+                                                             std::string patient_id) {
+  return rechecker_ ? rechecker_->recheck_requests(std::move(requests), std::move(patient_id)) : std::move(requests);
+}
+
+Result<std::optional<Duration>> DicomService::read_max_recheck_age() {
+  return rechecker_ ? rechecker_->read_max_recheck_age() : std::optional<Duration>();
 }
 
 }  // namespace twinfer::gateway

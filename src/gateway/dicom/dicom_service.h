@@ -23,7 +23,9 @@ class DicomService {
   // Starts the configured threads, and adds a route to `http_server`, which must be destroyed before this object.
   Status start_interfaces(HttpServer& http_server);
   // See ReportRechecker::recheck_requests(). Returns `requests` unchanged without a PACS. Thread-safe.
-  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests);
+  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id);
+  // See RecheckSchedule::read_max_recheck_age(). Absent without a PACS. Thread-safe.
+  Result<std::optional<Duration>> read_max_recheck_age();
 
  private:
   const DicomConfig& config_;

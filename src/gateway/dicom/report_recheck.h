@@ -12,4 +12,7 @@ namespace twinfer::gateway {
 Result<wire::RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& request,
                                           const std::function<Status(const wire::RecheckState&)>& prepare_note);
 
+// The Study Instance UIDs that the PACS has under `patient_id`, which is in UTF-8.
+Result<std::vector<std::string>> query_patient_studies(PacsClient& client, const std::string& patient_id);
+
 }  // namespace twinfer::gateway

@@ -51,18 +51,17 @@ ReportRechecker::~ReportRechecker() {
   changed_.notify_all();
 }
 
-std::vector<RecheckedRequest> ReportRechecker::recheck_requests(std::vector<RecheckedRequest> requests) {
-  if (requests.empty()) {
-    return {};
-  }
-  const auto job = std::make_shared<Job>(Job{std::move(requests)});
+std::vector<RecheckedRequest> ReportRechecker::recheck_requests(std::vector<RecheckedRequest> requests,
+                                                                std::string patient_id) {
+  const size_t request_count = requests.size();
+  const auto job = std::make_shared<Job>(Job{std::move(requests), std::move(patient_id)});
   std::unique_lock lock(mutex_);
   jobs_.push_back(job);
   changed_.notify_all();
-  changed_.wait_for(lock, kJobTimeout, [&] { return job->done_count == job->requests.size() || job->error_message; });
+  changed_.wait_for(lock, kJobTimeout, [&] { return !job->is_runnable(); });
   std::erase(jobs_, job);
-  requests = job->requests;
-  for (RecheckedRequest& request : std::span(requests).subspan(job->done_count)) {
+  requests.assign(job->requests.begin(), job->requests.begin() + ptrdiff_t(request_count));
+  for (RecheckedRequest& request : std::span(requests).subspan(std::min(job->done_count, request_count))) {
     request.stored.mutable_recheck()->set_error_message(
         job->error_message.value_or(fmt::format("the rechecks have not ended within {} s", to_seconds(kJobTimeout))));
   }
@@ -102,9 +101,7 @@ void ReportRechecker::run_rechecks() {
   Duration failure_delay{};
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    const auto is_runnable = [](const auto& job) {
-      return job->done_count < job->requests.size() && !job->error_message;
-    };
+    const auto is_runnable = [](const auto& job) { return job->is_runnable(); };
     const auto position = std::ranges::find_if(jobs_, is_runnable);
     const std::shared_ptr<Job> job = position == jobs_.end() ? nullptr : *position;
     lock.unlock();
@@ -133,16 +130,41 @@ void ReportRechecker::run_rechecks() {
 
 void ReportRechecker::run_job_step(Job& job) {
   std::unique_lock lock(mutex_);
-  RecheckedRequest request = job.requests[job.done_count];
-  lock.unlock();
-  const Status status = recheck_request(request);
-  lock.lock();
-  if (status.is_ok()) {
-    job.requests[job.done_count++] = std::move(request);
-  } else if (!is_client_cancelled_) {
+  Status status;
+  if (job.done_count < job.requests.size()) {
+    RecheckedRequest request = job.requests[job.done_count];
+    lock.unlock();
+    status = recheck_request(request);
+    lock.lock();
+    if (status.is_ok()) {
+      job.requests[job.done_count++] = std::move(request);
+    }
+  } else {
+    lock.unlock();
+    const Result<std::vector<RecheckedRequest>> requests = find_patient_requests(job.patient_id);
+    lock.lock();
+    if (requests.is_ok()) {
+      job.requests.insert(job.requests.end(), requests->begin(), requests->end());
+      job.patient_id.clear();
+    } else {
+      status = requests.get_error();
+    }
+  }
+  if (!status.is_ok() && !is_client_cancelled_) {
     job.error_message = status.get_error().message;
   }
   changed_.notify_all();
+}
+
+Result<std::vector<RecheckedRequest>> ReportRechecker::find_patient_requests(const std::string& patient_id) {
+  TWINFER_RETURN_IF_ERROR(open_client());
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<std::string> study_uids, query_patient_studies(*client_, patient_id));
+  std::vector<RecheckedRequest> requests;
+  for (const std::string& study_uid : study_uids) {
+    TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> study_requests, load_study_requests(database_, study_uid));
+    std::ranges::move(study_requests, std::back_inserter(requests));
+  }
+  return requests;
 }
 
 Result<bool> ReportRechecker::run_batch() {
@@ -195,7 +217,7 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request) {
   }
   outcomes_.count_outcome(get_recheck_outcome_name(state));
   if (state.alert() != wire::RecheckState::ALERT_NONE && state.alert() != previous_alert) {
-    spdlog::error("the PACS may show the report of request {} for a wrong patient: {}", request.id.to_hex(),
+    spdlog::error("the report of request {} needs an administrator in the PACS: {}", request.id.to_hex(),
                   state.alert_detail());
   }
   return store_recheck_state(database_, request, std::move(state));

@@ -26,7 +26,10 @@ class ReportRechecker {
 
   // Rechecks `requests` before any scheduled one, also if the spool no longer has them, and returns them with their new
   // states. Blocks for at most 10 s. A state has an error if its recheck has failed, or has not run within that time.
-  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests);
+  // Within the same time, it then rechecks the spool's requests in the studies that the PACS has under `patient_id`,
+  // unless that is empty.
+  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id);
+  Result<std::optional<Duration>> read_max_recheck_age() { return schedule_.read_max_recheck_age(); }
 
   // Opens `association` for a report. A PACS may allow only one association, so if it refuses or delays this one, the
   // rechecks' association is aborted.
@@ -35,12 +38,16 @@ class ReportRechecker {
  private:
   struct Job {
     std::vector<RecheckedRequest> requests;
+    std::string patient_id;  // Cleared when the requests of its studies are appended.
     size_t done_count = 0;
     std::optional<std::string> error_message;  // Ends the job.
+
+    bool is_runnable() const { return !error_message && (done_count < requests.size() || !patient_id.empty()); }
   };
 
   void run_rechecks();
   void run_job_step(Job& job);
+  Result<std::vector<RecheckedRequest>> find_patient_requests(const std::string& patient_id);
   // Returns whether a batch was due.
   Result<bool> run_batch();
   // Succeeds if the request's new state is stored, which may be the error of a query.

@@ -193,7 +193,9 @@ Json explain_exclusions(const SearchResult& matches) {
 
 Json describe_recheck(const wire::RecheckState& state) {
   const auto convert_uids = [](const auto& uids) { return std::vector<std::string>(uids.begin(), uids.end()); };
-  const char* alert = state.alert() == wire::RecheckState::ALERT_IMAGE_ABSENT ? "image_absent" : "several_patients";
+  const char* alert = state.alert() == wire::RecheckState::ALERT_IMAGE_ABSENT      ? "image_absent"
+                      : state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED ? "report_rejected"
+                                                                                   : "several_patients";
   return {{"is_orphaned", state.is_orphaned()},
           {"alert", state.alert() == wire::RecheckState::ALERT_NONE ? Json() : Json(alert)},
           {"alert_detail", state.alert_detail()},
@@ -217,6 +219,7 @@ Json explain_matches(const SearchResult& matches, const Status& readiness) {
           {"has_unindexed_requests", matches.has_unindexed_requests},
           {"other_patient_request_ids", kept_copy_ids},
           {"orphaned_request_ids", orphaned_ids},
+          {"orphaned_list_age_s", matches.orphaned_ids_age ? Json(to_seconds(*matches.orphaned_ids_age)) : Json()},
           {"requests", std::move(explanations)},
           {"exclusions", explain_exclusions(matches)}};
 }

@@ -80,7 +80,9 @@ Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpReques
 
 Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches_to_change(context, request, "erase"));
-  return apply_change(context, request, "erase", matches, [&] { return erase_and_recheck(context, matches); });
+  TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
+  return apply_change(context, request, "erase", matches,
+                      [&] { return erase_and_recheck(context, selector, matches); });
 }
 
 Result<HttpResponse> handle_lift(const RouteContext& context, HttpRequest& request) {

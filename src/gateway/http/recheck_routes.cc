@@ -42,7 +42,8 @@ Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optio
   return Json{{"reports", std::move(descriptions)}, {"next_after", next_id}};
 }
 
-Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult matches) {
+Result<SearchResult> erase_and_recheck(const RouteContext& context, const RequestSelector& selector,
+                                       SearchResult matches) {
   TWINFER_ASSIGN_OR_RETURN(matches, erase_requests(context.spool.get_database(), std::move(matches)));
   std::map<RequestId, FoundRequest*> matches_by_id;
   std::vector<RecheckedRequest> requests;
@@ -52,9 +53,12 @@ Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult
       requests.push_back({match.id, match.stored});
     }
   }
-  for (RecheckedRequest& request : context.dicom_service.recheck_requests(std::move(requests))) {
+  const std::string patient_id = selector.kind == IdentifierKind::kPatientId ? selector.value : "";
+  for (RecheckedRequest& request : context.dicom_service.recheck_requests(std::move(requests), patient_id)) {
     matches_by_id.at(request.id)->stored = std::move(request.stored);
   }
+  // Precedes the list, so that the age is an upper bound.
+  TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids_age, context.dicom_service.read_max_recheck_age());
   TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids, list_orphaned_ids(context.spool.get_database()));
   return matches;
 }

@@ -68,7 +68,8 @@ void mark_replay(bool is_duplicate, HttpResponse& response);
 Json describe_request(const RequestRecord& record);
 // Erases `matches`, and then rechecks them, so that a slow PACS does not delay the erasure. Adds what
 // the rechecks find, and the other orphaned requests.
-Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult matches);
+Result<SearchResult> erase_and_recheck(const RouteContext& context, const RequestSelector& selector,
+                                       SearchResult matches);
 // The schema RecheckedReports, with the first `max_count` requests above `after_id` that have `mark`.
 Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id,
                                       size_t max_count);

@@ -10,6 +10,7 @@ using RecheckCursor = wire::RecheckSchedule::Cursor;
 
 constexpr std::string_view kScheduleKind = "recheck schedule";
 constexpr uint64_t kRecheckBatchSize = 32;
+constexpr int kAllRequestsPassIndex = 3;
 
 enum class PassKind : uint8_t { kAge, kAllRequests, kSentReports, kMisfiled, kUnchecked };
 
@@ -135,6 +136,9 @@ Result<RecheckBatch> RecheckSchedule::claim_batch() {
       const RecheckPass& pass = passes[index];
       RecheckCursor& cursor = *schedule.mutable_cursors(int(index));
       if (pass.kind != PassKind::kAge && rows[index].empty() && now_us >= cursor.clock_us() + pass.duration_us) {
+        if (pass.kind == PassKind::kAllRequests) {
+          schedule.set_completed_cycle_us(cursor.clock_us());
+        }
         cursor.Clear();
         cursor.set_clock_us(now_us);
       }
@@ -178,6 +182,23 @@ Status RecheckSchedule::finish_batch(const RecheckBatch& batch, size_t entry_cou
     }
     store_schedule(transaction, schedule);
     return Status();
+  });
+}
+
+Result<std::optional<Duration>> RecheckSchedule::read_max_recheck_age() {
+  return database_.run_read([&](Transaction& transaction) -> Result<std::optional<Duration>> {
+    const wire::RecheckSchedule schedule = load_schedule(transaction);
+    if (!schedule.has_completed_cycle_us() || schedule.cursors_size() <= kAllRequestsPassIndex) {
+      return std::optional<Duration>();
+    }
+    // The current cycle has covered the ids up to the cursor. The completed one has covered each later id, and not
+    // before that was due.
+    RecheckCursor cursor = schedule.cursors(kAllRequestsPassIndex);
+    const int64_t current_cycle_us = cursor.clock_us();
+    cursor.set_clock_us(schedule.completed_cycle_us());
+    const int64_t due_time_us = get_due_time_us(list_passes(interval_)[kAllRequestsPassIndex], cursor);
+    const int64_t oldest_recheck_us = std::min(current_cycle_us, std::max(due_time_us, schedule.start_clock_us()));
+    return std::optional<Duration>(std::chrono::microseconds(int64_t(transaction.get_clock_us()) - oldest_recheck_us));
   });
 }
 

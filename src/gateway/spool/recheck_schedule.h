@@ -37,6 +37,8 @@ class RecheckSchedule {
   Result<RecheckBatch> claim_batch();
   // Advances the cursor over the first `entry_count` entries, and ends the lease.
   Status finish_batch(const RecheckBatch& batch, size_t entry_count);
+  // Bounds the time since any ended request's last recheck, which may have failed. Absent before the first full sweep.
+  Result<std::optional<Duration>> read_max_recheck_age();
 
  private:
   SpoolDatabase& database_;

@@ -111,6 +111,30 @@ TEST_F(RecheckScheduleTest, ASweepRechecksEachRequestOnceInEachIntervalAndSpread
   }
 }
 
+TEST_F(RecheckScheduleTest, MaxRecheckAgeBoundsEveryRequestAcrossAnOutage) {
+  interval_ = 24h;
+  const std::vector<RequestId> ids = deliver_images(70);
+  EXPECT_EQ(*create_schedule().read_max_recheck_age(), std::nullopt);
+  std::map<RequestId, Duration> ages;
+  for (const Duration step : {0h, 2h, 10h, 12h, 6h, 100h, 1h, 12h, 12h}) {
+    advance_clock(step);
+    for (auto& [id, age] : ages) {
+      age += step;
+    }
+    const auto expect_bounded_ages = [&] {
+      const Duration max_age = create_schedule().read_max_recheck_age()->value_or(Duration::max());
+      EXPECT_THAT(ages, testing::Each(testing::Pair(testing::_, testing::Le(max_age))));
+    };
+    expect_bounded_ages();
+    for (const RequestId& id : run_due_rechecks()) {
+      ages[id] = 0s;
+    }
+    expect_bounded_ages();
+  }
+  EXPECT_EQ(ages.size(), ids.size());
+  EXPECT_LT(create_schedule().read_max_recheck_age()->value_or(Duration::max()), 48h);
+}
+
 TEST_F(RecheckScheduleTest, AnUnconfirmedReportIsRecheckedEachHour) {
   const std::vector<RequestId> ids = add_images(1);
   end_pending_requests();

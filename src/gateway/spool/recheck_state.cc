@@ -55,6 +55,20 @@ std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, 
   return requests;
 }
 
+Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& database, const std::string& study_uid) {
+  std::vector<RecheckedRequest> requests;
+  std::vector<std::string> ids;
+  do {
+    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+      ids = list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, study_uid, ids.empty() ? "" : ids.back(),
+                             kMarkedRecordBatchSize);
+      std::ranges::move(load_rechecked_requests(transaction, ids), std::back_inserter(requests));
+      return Status();
+    }));
+  } while (ids.size() == kMarkedRecordBatchSize);
+  return requests;
+}
+
 Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, wire::RecheckState state,
                            bool withdraws_report) {
   const bool is_checked_soon = has_mark(state, RecheckMark::kMisfiled) || has_mark(state, RecheckMark::kUnchecked);

@@ -9,7 +9,7 @@ namespace twinfer::gateway {
 // The values are part of the stored digests.
 enum class RecheckMark : uint8_t {
   kOrphaned = 0,  // The PACS lacks the image under the request's study and patient.
-  kMisfiled = 1,  // The PACS has the report apart from its image, or in a study with several patients.
+  kMisfiled = 1,  // The state has an alert.
   kUnchecked = 2  // The last recheck has failed.
 };
 
@@ -30,6 +30,7 @@ struct RecheckCounts {
 bool needs_recheck(const wire::SpooledRequest& stored);
 // Without damaged records and those that need no recheck. Includes the result of find_report_reference().
 std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, std::span<const std::string> ids);
+Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& database, const std::string& study_uid);
 
 // `state` follows from `request.stored.recheck()`, and replaces it in `request` and in the spool. If a concurrent
 // recheck has changed the stored one, either may be the later, so only a state that is soon checked again replaces it.

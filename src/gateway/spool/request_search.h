@@ -48,6 +48,8 @@ struct SearchResult {
   // The other copies of the matches: see same_acquisition.h. Their patients may be the right ones, so they are kept.
   std::set<RequestId> kept_copy_ids;
   std::vector<RequestId> orphaned_ids;  // Set for an erasure: the other requests with RecheckMark::kOrphaned.
+  // `orphaned_ids` reflects the PACS's corrections that are older than this. Absent: no age is known.
+  std::optional<Duration> orphaned_ids_age;
 
   std::vector<RequestId> list_request_ids() const;
   // kFailedPrecondition if the matches belong to several patients.

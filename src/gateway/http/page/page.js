@@ -170,8 +170,9 @@ function showUnapprovedDescriptions(countsByEntry) {
 }
 
 function createMisfiledItem(report) {
-  const instances = report.recheck.misfiled_instance_uids.join(", ");
-  return createElement("li", "", createElement("code", "", `Study ${report.study_instance_uid}, instances ${instances}`));
+  const uids = report.recheck.misfiled_instance_uids;
+  const detail = uids.length > 0 ? `instances ${uids.join(", ")}` : report.recheck.alert_detail;
+  return createElement("li", "", createElement("code", "", `Study ${report.study_instance_uid}, ${detail}`));
 }
 
 function createRequestRow(request) {
