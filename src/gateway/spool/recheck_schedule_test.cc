@@ -123,7 +123,7 @@ TEST_F(RecheckScheduleTest, MaxRecheckAgeBoundsEveryRequestAcrossAnOutage) {
     }
     const auto expect_bounded_ages = [&] {
       const Duration max_age = create_schedule().read_max_recheck_age()->value_or(Duration::max());
-      EXPECT_THAT(ages, testing::Each(testing::Pair(testing::_, testing::Le(max_age))));
+      EXPECT_THAT(ages, ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(max_age))));
     };
     expect_bounded_ages();
     for (const RequestId& id : run_due_rechecks()) {
