@@ -82,7 +82,7 @@ def test_no_report_stays_apart_from_its_image_without_an_alert(site, timing, kin
 
 @pytest.mark.parametrize(
     ("sent_id", "patient_id", "name"),
-    [("Ж4712", "Ж4712", "Doe^Jane"), ("P4713", "P4713", "Łukasz^Żółć"), ("4714", "Ж4714", "Doe^Jane")],
+    [("P4712", "Ж4712", "Doe^Jane"), ("P4713", "P4713", "Łukasz^Żółć"), ("4714", "Ж4714", "Doe^Jane")],
 )
 def test_note_adds_no_patient_and_no_name_to_the_study(site, sent_id, patient_id, name):
     """Orthanc answers in Latin-1, and drops every other character."""
@@ -97,7 +97,7 @@ def test_note_adds_no_patient_and_no_name_to_the_study(site, sent_id, patient_id
     def is_alert_final():
         (request,) = run_command(site.gateway, "find", study_instance_uid=scan.StudyInstanceUID)
         state = request.get("recheck", {})
-        return state.get("alert") == "image_absent" and "being sent" not in state["alert_detail"]
+        return state.get("rejected_instance_uids") or "could add a patient" in state.get("alert_detail", "")
 
     wait_until(is_alert_final, 120)
     instance_ids = list_instances(site, StudyInstanceUID=scan.StudyInstanceUID).values()
@@ -116,7 +116,8 @@ def test_erasure_names_a_corrected_request_or_says_which_corrections_it_may_miss
         for scan in scans.values():
             site.send_to_gateway(scan)
             assert site.wait_for_attempt(scan) == "delivered"
-        wait_until(lambda: site.gateway.get_metric('dicom_rechecks_total{outcome="confirmed"}') >= 2, 120)
+        metric_name = 'twinfer_gateway_dicom_rechecks_total{outcome="confirmed"}'
+        wait_until(lambda: site.gateway.cluster.get_metric("gateway0", metric_name) >= 2, 120)
         for kind, scan in scans.items():
             site.correct_image(kind, scan, resources[kind], kind)
         correction_time = time.monotonic()

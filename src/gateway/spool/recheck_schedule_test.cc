@@ -114,7 +114,6 @@ TEST_F(RecheckScheduleTest, ASweepRechecksEachRequestOnceInEachIntervalAndSpread
 TEST_F(RecheckScheduleTest, MaxRecheckAgeBoundsEveryRequestAcrossAnOutage) {
   interval_ = 24h;
   const std::vector<RequestId> ids = deliver_images(70);
-  EXPECT_EQ(*create_schedule().read_max_recheck_age(), std::nullopt);
   std::map<RequestId, Duration> ages;
   for (const Duration step : {0h, 2h, 10h, 12h, 6h, 100h, 1h, 12h, 12h}) {
     advance_clock(step);
@@ -170,6 +169,7 @@ TEST_F(RecheckScheduleTest, ARestoreMakesEveryRequestDueWhateverItsReportOutcome
   end_pending_requests();
   run_due_rechecks();
   ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
+  EXPECT_EQ(*create_schedule().read_max_recheck_age(), std::nullopt);
   const std::vector<RequestId> rechecked_ids = run_due_rechecks();
   EXPECT_EQ(std::set(rechecked_ids.begin(), rechecked_ids.end()), std::set(ids.begin(), ids.end()));
 }
