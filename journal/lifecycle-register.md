@@ -70,6 +70,9 @@ With the stricter checker, the simulator found two more faults within 11 seeds:
   it can grant an old ballot and show a later record. That accept is preempted, and the retry then took the record for an old one. Each attempt now decides anew.
 - A preempted renewal had signed the same bytes as a later activation of the same version, and took that record for its own. Own records now include the signature.
 
+A server that was catching up first refused an upload after 1 s, so a publication gave up after 3 s, while a change retried for about 14 s. The server now holds the
+request until it has caught up, for at most 5 s in each of the three attempts. A publication thus takes 15 s longer while a server cannot catch up.
+
 ## Tests
 
 In the first version, the simulator's first 60 seeds found these mutants: half suffices in 35, an unadopted value in 42, the plain retry in 23, and an unsynced promise in 4.

@@ -413,6 +413,30 @@ TEST_F(ModelRegisterTest, AnEmptyOldOrCorruptDiskVotesOnlyAfterItHasCopiedTheBal
   }
 }
 
+TEST_F(ModelRegisterTest, APublicationAndAChangeWaitForAServerThatIsCatchingUp) {
+  const auto restart_without_sources = [&](std::initializer_list<size_t> indices) {
+    const auto set_partitioned = [this, indices = std::vector(indices)](bool is_partitioned) {
+      for (const size_t index : indices) {
+        for (size_t source = index % 2; source < server_count_; source += 2) {
+          internet_.set_partitioned(fmt::format("server{}", index), fmt::format("server{}", source), is_partitioned);
+        }
+      }
+    };
+    set_partitioned(true);
+    for (const size_t index : indices) {
+      restart_server(index);
+      start_replication(index);
+    }
+    loop_.post_after(8s, [set_partitioned] { set_partitioned(false); });
+  };
+  restart_without_sources({0, 1, 2, 3});
+  const Result<ServerReport> publication = publish_version(first_);
+  ASSERT_TRUE(publication.is_ok()) << publication.get_error().message;
+  EXPECT_EQ(publication->failures.size(), 0);
+  restart_without_sources({0, 1, 2, 3});
+  EXPECT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+}
+
 TEST_F(ModelRegisterTest, DirectoriesWithoutBallotFilesKeepTheirRecordsInTheRegister) {
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kActivation, first_, 300 * kSecondMs).is_ok());

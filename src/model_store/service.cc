@@ -11,8 +11,27 @@ namespace {
 constexpr size_t kMaxQueuedResponseBytes = 8 * model::kUploadChunkBytes;
 // Holds 4,096 retirements of one name, each with 8 KiB of signatures and certificates.
 constexpr size_t kMaxProposalBytes = size_t{32} << 20;
-// The vendor retries at once, and a starting server usually catches up in this time.
-constexpr Duration kUploadRefusalDelay = std::chrono::seconds(1);
+// An upload waits this long for the server to catch up. The vendor makes three attempts, and so waits about as long as
+// for a vote.
+constexpr Duration kUploadWaitTimeout = std::chrono::seconds(5);
+constexpr Duration kUploadWaitPollInterval = std::chrono::milliseconds(20);
+
+// A server that is catching up would serve the share without the restriction or the retirement that its disk may lack.
+// `lifetime` is that of the request's connection.
+void wait_until_caught_up(EventLoop& loop, const RegisterStore& registers, Lifetime& lifetime, Duration remaining_time,
+                          Callback<void(const Status&)> on_done) {
+  if (!registers.is_catching_up()) {
+    on_done(Status());
+  } else if (remaining_time <= Duration::zero()) {
+    on_done(make_error(ErrorCode::kUnavailable,
+                       "it is catching up, and needs one server of its operator that has caught up, or all of them"));
+  } else {
+    auto poll_again = [&loop, &registers, &lifetime, remaining_time, on_done = std::move(on_done)]() mutable {
+      wait_until_caught_up(loop, registers, lifetime, remaining_time - kUploadWaitPollInterval, std::move(on_done));
+    };
+    loop.post_after(kUploadWaitPollInterval, lifetime.bind_callback(std::move(poll_again)));
+  }
+}
 
 wire::VendorResponse make_response(const Error& error) {
   wire::VendorResponse response;
@@ -122,18 +141,15 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     }
     send_response(peer_id, response);
   });
-  if (request.has_begin_upload() && store_.get_registers().is_catching_up()) {
-    // It would serve the share without the restriction or the retirement that its disk may lack.
-    loop_.post_after(kUploadRefusalDelay, [on_done]() mutable {
-      on_done(Status(
-          make_error(ErrorCode::kUnavailable,
-                     "it is catching up, and needs one server of its operator that has caught up, or all of them")));
-    });
-  } else if (request.has_begin_upload()) {
+  if (request.has_begin_upload()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.begin_upload().version_id()));
-    store_.get_shares().begin_upload(request.begin_upload().model_name(), version_id,
-                                     request.begin_upload().byte_count(),
-                                     /*is_copy=*/false, on_done);
+    auto begin_upload = [this, upload = request.begin_upload(), version_id, on_done](const Status& status) mutable {
+      status.is_ok() ? store_.get_shares().begin_upload(upload.model_name(), version_id, upload.byte_count(),
+                                                        /*is_copy=*/false, on_done)
+                     : on_done(status);
+    };
+    wait_until_caught_up(loop_, store_.get_registers(), peers_.at(peer_id).lifetime, kUploadWaitTimeout,
+                         std::move(begin_upload));
   } else if (request.has_upload_chunk()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.upload_chunk().version_id()));
     store_.get_shares().write_chunk(version_id, request.upload_chunk().byte_count(), std::move(payload), on_done);
