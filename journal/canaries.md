@@ -49,6 +49,12 @@ not readmit a pair under a running gateway.
 of the product. It was not run on release 422826b, which has neither canaries nor the routes that it reads.
 `tests/simulation/wrong_result_test.cc` does the same for each of six servers in the simulator, with and without dealers.
 
+That test once failed with 5 wrong results of 30 and no verdict. The first suspect, the out-of-range bit in the digest, was wrong.
+The relay flipped a bit of a scan's first exchange in one direction. That exchange had become the masked opening of the input's exact reduction,
+which only role 1 adds to its share, and with two dealers the roles differ between bundles. In six runs, 84 of the pair's 186 attempts gave a
+wrong result, so each canary missed the fault with a probability of about one half. The relay now flips both directions, and a test requires that all 64 of 64 results change.
+A real intermittent fault is found just as slowly.
+
 Two tests compare every byte that a client sends, and its time, for different patient results. The simulator's changes the
 output shares in 16 random fault scenarios. The one in `canary_monitor_test.cc` adds canaries and dropped pairs, over 10
 seeds, and as a control requires that different canary results change the messages. Neither includes the gateway's

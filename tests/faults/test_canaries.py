@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -18,6 +19,23 @@ from harness.polling import wait_until
 from small_models import compile_linear_model, write_scans
 
 FAULTY_PAIR = 1
+
+
+def test_the_flipped_scan_bit_changes_every_result_with_the_bundles_of_either_dealer(
+    twinfer_binary, run_twinfer, tmp_path
+):
+    """The tests of canaries need a lasting fault, since a canary can miss an intermittent one."""
+    model, scan = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1) / "000.png"
+    (expected_logits,) = parse_logits(run_twinfer("reference", model, scan, "--json").stdout)
+    flags = ["--dealers", 2, "--round-trip-ms", 2]
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 1, flags, tap_arguments=None) as cluster:
+        cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+        cluster.insert_tap(0, ["--flip-scan-bits"])
+        cluster.restart_nodes(get_server_names(0))
+        for index in range(1, 64):
+            shutil.copy(scan, scan.with_stem(f"{index:03}"))
+        output = run_twinfer("infer", scan.parent, "--cluster", cluster.file, "--model", "linear", "--json").stdout
+        assert [logits != expected_logits for logits in parse_logits(output)] == [True] * 64
 
 
 @pytest.mark.parametrize("shares_spool", [False, True])

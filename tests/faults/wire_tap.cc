@@ -43,7 +43,8 @@ void flip_masked_weight_bit(transport::Message& message) {
   }
 }
 
-// Plants a fault that no server can detect: the lowest bit of each scan's first exchange is flipped.
+// Plants a fault that no server can detect: the lowest bit of each scan's first exchange is flipped. It must be
+// applied in both directions: only role 1 adds an opened value to its share, and the roles differ between bundles.
 void flip_scan_bit(transport::Message& message) {
   const auto frame = parse_frame(message);
   if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage && !message.payload.empty() &&
@@ -152,7 +153,7 @@ class WireTap {
       if (options_.flips_masked_weight_bit && &source == relay->connections[0].get()) {
         flip_masked_weight_bit(message);
       }
-      if (options_.flips_scan_bits && &source == relay->connections[0].get()) {
+      if (options_.flips_scan_bits) {
         flip_scan_bit(message);
       }
       recorder_.record_message(direction, message);
@@ -196,7 +197,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--route", options.routes, "NODE_NAME:TARGET_PORT")->delimiter(':')->required();
   app.add_option("--replace-bundle", options.replaced_bundle_index, "Replace this bundle's contents with the first's");
   app.add_flag("--flip-scan-bits", options.flips_scan_bits,
-               "Flip one bit of the follower's first message of each scan");
+               "Flip one bit of both servers' first messages of each scan");
   app.add_flag("--flip-masked-weight-bit", options.flips_masked_weight_bit, "Flip one bit of the follower's F");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("wire_tap"));  // The harness reads only one line of stdout.
