@@ -16,7 +16,7 @@ from conftest import REPOSITORY
 from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
 from harness.programs import Program
-from mock_pacs import ReportingGateway, create_scan
+from mock_pacs import SUCCESS, ReportingGateway, create_scan
 from small_models import compile_linear_model
 from spool_operations import deliver_reports, refuse_all_reports, store_scan
 from test_gateway_corrections import list_reports, run_command
@@ -92,6 +92,7 @@ def test_correction_without_a_study_time_stops_the_report_of_0_1_0(start_gateway
     gateway = start_gateway("0.1.0")
     gateway.store_scans([correction := create_scan(5, PatientID="RIGHT")])
     gateway.pacs.index.replace_instance(MISFILED_SCANS[1], correction)
+    gateway.pacs.select_status = lambda _: SUCCESS
     assert gateway.send_request("/v1/reports/release", method="POST").json["report_count"] >= 1
     assert "does not have the image" in gateway.wait_for_deferral(MISFILED_SCANS[1])
 

@@ -88,6 +88,7 @@ def test_the_old_files_give_the_old_logits(start_cluster, run_twinfer, tmp_path,
         sources = [*data_directories, DATA_DIRECTORY / "operator0.export"]
         joined = run_twinfer("audit", *sources, "--max-unmatched-fraction", 1, "--json", check=False)
         assert json.loads(joined.stdout) == report | {"ledger_count": 3}
+        assert (joined.returncode, "1 exports do not show one party" in joined.stderr) == (1, True)
 
 
 def test_the_audit_reads_old_ledgers_and_exports(run_twinfer, tmp_path):

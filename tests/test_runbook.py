@@ -643,8 +643,10 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     fleet.start_nodes(name)
     clients.check_results()
     for source, expected_count in ((fleet.root / name / f"abandoned-{name}.export", 5), (data_directory, 10)):
-        report = json.loads(run_twinfer("ledger", "export", source, "--output", f"{source}.copy", "--json").stdout)
-        assert report["consumed_bundle_count"] == expected_count
+        audit = run_twinfer("audit", source, "--json", check=False)
+        assert json.loads(audit.stdout)["consumed_bundle_count"] == expected_count
+        # The audit reports a reuse before it refuses a single source.
+        assert (audit.returncode, "needs the ledgers of both parties" in audit.stderr) == (1, True)
     flags = ["--archive", fleet.root / name / f"abandoned-{name}/usage.sqlite", *fleet.get_client_flags("status")]
 
     def query_totals():

@@ -18,6 +18,7 @@ from spool_operations import (
     deliver_reports,
     discard_witnesses,
     end_restore,
+    is_ready,
     list_hold_causes,
     read_start_error,
     restart_with_library,
@@ -309,7 +310,9 @@ def test_restored_spool_repeats_an_erasure_that_needed_two_commands(gateway, rep
     )
     erasure = ["erase", "--patient-id", "ERASED"]
     assert "takes effect once the spool works" in gateway.run_requests_command(*erasure, check=False).stderr
+    wait_until(lambda: not is_ready(gateway))  # The route's state is updated periodically.
     query_database(url, "DROP TABLE fault")
+    wait_until(lambda: is_ready(gateway))
     assert "nothing matches" in gateway.run_requests_command(*erasure, check=False).stderr
     stop_gateway(gateway)
     restore_snapshot(includes_watermark=True)
