@@ -64,11 +64,14 @@ HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& reques
                                 Duration timeout, std::function<HttpResponse(const RequestRecord&)> create_response);
 // Sets the header Idempotent-Replayed if `is_duplicate`.
 void mark_replay(bool is_duplicate, HttpResponse& response);
+// Prepends kUncheckedRangeNotice to the key `notice` of `object`.
+void add_unchecked_range_notice(Json& object);
 // The schema Request of openapi.json.
 Json describe_request(const RequestRecord& record);
 // Erases `matches`, and then rechecks them, so that a slow PACS does not delay the erasure. Adds what
 // the rechecks find, and the other orphaned requests.
-Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult matches);
+Result<SearchResult> erase_and_recheck(const RouteContext& context, const RequestSelector& selector,
+                                       SearchResult matches);
 // The schema RecheckedReports, with the first `max_count` requests above `after_id` that have `mark`.
 Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id,
                                       size_t max_count);

@@ -111,6 +111,29 @@ TEST_F(RecheckScheduleTest, ASweepRechecksEachRequestOnceInEachIntervalAndSpread
   }
 }
 
+TEST_F(RecheckScheduleTest, MaxRecheckAgeBoundsEveryRequestAcrossAnOutage) {
+  interval_ = 24h;
+  const std::vector<RequestId> ids = deliver_images(70);
+  std::map<RequestId, Duration> ages;
+  for (const Duration step : {0h, 2h, 10h, 12h, 6h, 100h, 1h, 12h, 12h}) {
+    advance_clock(step);
+    for (auto& [id, age] : ages) {
+      age += step;
+    }
+    const auto expect_bounded_ages = [&] {
+      const Duration max_age = create_schedule().read_max_recheck_age()->value_or(Duration::max());
+      EXPECT_THAT(ages, ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(max_age))));
+    };
+    expect_bounded_ages();
+    for (const RequestId& id : run_due_rechecks()) {
+      ages[id] = 0s;
+    }
+    expect_bounded_ages();
+  }
+  EXPECT_EQ(ages.size(), ids.size());
+  EXPECT_LT(create_schedule().read_max_recheck_age()->value_or(Duration::max()), 48h);
+}
+
 TEST_F(RecheckScheduleTest, AnUnconfirmedReportIsRecheckedEachHour) {
   const std::vector<RequestId> ids = add_images(1);
   end_pending_requests();
@@ -146,6 +169,7 @@ TEST_F(RecheckScheduleTest, ARestoreMakesEveryRequestDueWhateverItsReportOutcome
   end_pending_requests();
   run_due_rechecks();
   ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
+  EXPECT_EQ(*create_schedule().read_max_recheck_age(), std::nullopt);
   const std::vector<RequestId> rechecked_ids = run_due_rechecks();
   EXPECT_EQ(std::set(rechecked_ids.begin(), rechecked_ids.end()), std::set(ids.begin(), ids.end()));
 }

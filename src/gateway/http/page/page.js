@@ -170,8 +170,9 @@ function showUnapprovedDescriptions(countsByEntry) {
 }
 
 function createMisfiledItem(report) {
-  const instances = report.recheck.misfiled_instance_uids.join(", ");
-  return createElement("li", "", createElement("code", "", `Study ${report.study_instance_uid}, instances ${instances}`));
+  const uids = report.recheck.misfiled_instance_uids;
+  const detail = uids.length > 0 ? `instances ${uids.join(", ")}` : report.recheck.alert_detail;
+  return createElement("li", "", createElement("code", "", `Study ${report.study_instance_uid}, ${detail}`));
 }
 
 function createRequestRow(request) {
@@ -189,7 +190,8 @@ function createRequestRow(request) {
       createElement("span", "muted", request.superseded_by ? " superseded" : "")),
     createElement("td", "number", formatSeconds(request.latency_s)),
     createElement("td", request.error ? "error" : "",
-      request.error ?? (label ? `${label} ${score.toFixed(3)}` : request.is_out_of_range ? "Out of range: no score" : "")),
+      request.error ?? (label ? `${label} ${score.toFixed(3)}` : request.is_out_of_range ? "Out of range: no score" : ""),
+      request.is_out_of_range === null ? " (range not checked)" : ""),
   );
 }
 
