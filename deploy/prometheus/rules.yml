@@ -178,7 +178,7 @@ groups:
         expr: twinfer_gateway_misfiled_report_count > 0
         for: 6m
         labels: {severity: critical}
-        annotations: {summary: "The PACS may show {{ $value }} reports of {{ $labels.instance }} for a wrong patient"}
+        annotations: {summary: "The PACS may show {{ $value }} reports of {{ $labels.instance }} for a wrong patient, or hide them in error"}
       - alert: TwinferRechecksFail
         expr: twinfer_gateway_unchecked_report_count > 0 or twinfer_gateway_recheck_lag_seconds > 1800
         for: 30m

@@ -355,7 +355,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "The PACS may show 2 reports of a for a wrong patient"}
+            exp_annotations: {summary: "The PACS may show 2 reports of a for a wrong patient, or hide them in error"}
       - alertname: TwinferRechecksFail
         eval_time: 31m
         exp_alerts:

@@ -28,8 +28,10 @@ Status evaluate_checked_node(const EvaluationContext<Word>& context) {
   if (const std::optional<Interval> range = get_declared_range(context.node.operation)) {
     TWINFER_RETURN_IF_ERROR(check_range(context.get_input_values(), *range));
   }
+  // Clang 14 crashes on an implicit conversion to this variant.
+  const AnyEvaluationContext any_context(std::in_place_type<EvaluationContext<Word>>, context);
   return visit_definition(context.node.operation, [&](const auto& definition, const auto& operation) {
-    return definition.evaluate_node(operation, context);
+    return definition.evaluate_node(operation, any_context);
   });
 }
 
