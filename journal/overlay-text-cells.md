@@ -44,3 +44,6 @@ Burned In Annotation was first set to `NO`. A tester showed that the scan itself
 
 A map without a label got its row only while one of the five colours was free, so the number of rows, and with it the
 picture's height, depended on the number of positive findings. The row now always exists, and says `not drawn`.
+
+The note that explains the tints was then shown only beside a visible tint, to look tidier. That made the text depend on the findings
+again, and `test_overlay_size_and_notes_do_not_depend_on_the_findings` failed. The note is now unconditional, and begins with "Any tint".

@@ -69,9 +69,9 @@ TextRow create_result_heading(const model::Manifest& manifest, std::optional<siz
 
 TextRow create_result_note(const model::Manifest& manifest, bool is_out_of_range, bool has_layers) {
   return create_note(is_out_of_range ? model::describe_out_of_range(manifest)
-                     : has_layers    ? "A tint shows where the model responds most to the label of that colour. It is "
-                                       "not the outline of a lesion."
-                                     : "");
+                     : has_layers ? "Any tint shows where the model responds most to the label of that colour. It is "
+                                    "not the outline of a lesion."
+                                  : "");
 }
 
 // At most kFindingLength + kScoreLength characters.
@@ -141,12 +141,13 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
                       colour.value_or(kMutedColour)});
     }
   }
-  rows.push_back(create_result_note(manifest, record.is_out_of_range, !layers.empty()));
   // Invisible layers replace those of negative findings.
   const size_t max_layer_count = count_possible_layers(manifest, prediction);
   while (layers.size() < max_layer_count && add_layer(prediction.heat_maps[0], layers)) {
     std::ranges::fill(layers.back().levels, 0);
   }
+  // Counts the invisible layers too, so that the note does not depend on the findings.
+  rows.push_back(create_result_note(manifest, record.is_out_of_range, !layers.empty()));
 }
 
 std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {

@@ -88,9 +88,9 @@ RequestRecord create_uniform_result(std::shared_ptr<model::ModelVersion> version
   return {.version = std::move(version), .state = RequestState::kSucceeded, .logits_fixed_point = std::move(logits)};
 }
 
-TEST(OverlayNoteTest, ExplainsTheTintOnlyIfALayerIsVisible) {
-  EXPECT_TRUE(has_row(create_uniform_result(create_version(1, false), int64_t{1} << 30), "A tint shows"));
-  EXPECT_FALSE(has_row(create_uniform_result(create_version(1, false), -(int64_t{1} << 30)), "A tint shows"));
+TEST(OverlayNoteTest, ExplainsTheTintForEveryFinding) {
+  EXPECT_TRUE(has_row(create_uniform_result(create_version(1, false), int64_t{1} << 30), "Any tint shows"));
+  EXPECT_TRUE(has_row(create_uniform_result(create_version(1, false), -(int64_t{1} << 30)), "Any tint shows"));
 }
 
 TEST(OverlayNoteTest, StatesThatTheRangeIsUnchecked) {
