@@ -53,6 +53,8 @@ corrected from `4711` to `Ж4711` got its report under `4711`. And `Иванов
 - A key has no escapes. `*` and `\` become `?`, which fixes the length. A literal `?` cannot be confirmed, so its report waits.
 - An empty issuer may have lost every character, which the key `?*` shows. For a Patient ID that failed: Orthanc does not match `Ж` with `?*`.
 - An update is confirmed in the same way, or a rename to `Łukasz` would give the report `ukasz`. An empty value, or one in an undeclared encoding, is no update.
+- Orthanc reads only the first of two character sets, and so indexes `山田` with its escape sequences as `$B;3ED(B`, or `Иван` as `¸ÒÐÝ`. That passed as a confirmed update. An answer
+  that is such a reading of the image's own bytes is now none. Comparing the ASCII bytes of every value would hide an update of `Müller` to `Möller`.
 - A recheck has only a digest of the name. So it marks a request without a Patient ID as orphaned if the answer loses part of the name. It retracts nothing.
 
 Of the first 22 cases in `tests/test_orthanc_character_sets.py`, 14 failed before this change. It adds one query for the ID, up to two for an issuer, and

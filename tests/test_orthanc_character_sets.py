@@ -1,9 +1,13 @@
 """Orthanc answers a query in Latin-1 by default, and omits all other characters."""
 
+import io
 import json
 
+import pydicom
 import pytest
 from mock_pacs import create_scan
+from pydicom.charset import convert_encodings
+from pydicom.valuerep import PersonName
 from test_gateway_resends import change_scan
 from test_orthanc_corrections import start_site
 
@@ -87,6 +91,25 @@ def test_report_takes_only_a_complete_name_from_the_answer(site, patient_id, new
     site.send_to_gateway(scan)
     assert site.wait_for_attempt(scan) == "delivered"
     assert list_result_patients(site, scan) == [(patient_id, expected_name)] * 2
+
+
+@pytest.mark.parametrize(
+    ("patient_id", "character_sets", "name"),
+    [
+        ("E1", ["ISO 2022 IR 6", "ISO 2022 IR 87"], b"Yamada^Tarou=\x1b$B;3ED\x1b(B^\x1b$BB@O:\x1b(B"),
+        ("E2", ["ISO 2022 IR 6", "ISO 2022 IR 149"], b"Hong^Gildong=\x1b$)C\xfb\xf3^\x1b$)C\xd1\xce\xd4\xd7"),
+        ("E3", ["ISO 2022 IR 100", "ISO 2022 IR 144"], b"M\xfcller^\x1b-L\xb8\xd2\xd0\xdd\x1b-A"),
+    ],
+)
+def test_name_that_the_pacs_misreads_is_no_update(site, patient_id, character_sets, name):
+    scan = create_scan(SpecificCharacterSet=character_sets, PatientID=patient_id, PatientName=name)
+    site.archive_instance(scan)
+    site.send_to_gateway(scan)
+    assert site.wait_for_attempt(scan) == "delivered"
+    query = {"Level": "Instance", "Query": {"StudyInstanceUID": scan.StudyInstanceUID}}
+    files = [site.orthanc.send_request(f"/instances/{item}/file") for item in site.post_json("/tools/find", query)]
+    names = [str(pydicom.dcmread(io.BytesIO(file)).PatientName) for file in files]
+    assert names == [str(PersonName(name, convert_encodings(character_sets)))] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Orthanc indexes the ID as 3, like a corrected one")

@@ -4,6 +4,8 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
+#include <regex>
+
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/instance_header.h"
 #include "imaging/dicom/attribute_fields.h"
@@ -55,6 +57,24 @@ bool may_be_transcoding(DcmDataset& match, const DcmTagKey& tag, std::string_vie
     }
   }
   return answer.empty();
+}
+
+// Whether `value`, in UTF-8, is what a PACS reads from the image's own bytes if it supports no ISO 2022 code extension.
+// It takes the escape sequences of `encoded` for text, or skips them and stays in the first character set.
+bool ignores_code_extensions(std::string value, const DcmTagKey& tag, std::string encoded,
+                             const std::string& character_sets) {
+  static const std::regex kEscapeSequence("\x1b[ -/]{1,2}[0-~]");
+  const std::string unescaped = std::regex_replace(encoded, kEscapeSequence, "");
+  if (unescaped == encoded) {
+    return false;
+  }
+  const std::string first_character_set = character_sets.substr(0, character_sets.find('\\'));
+  if (value == normalize_identifier(imaging::convert_value_to_utf8(first_character_set, tag, unescaped))) {
+    return true;
+  }
+  std::erase_if(value, std::not_fn(absl::ascii_isgraph));
+  std::erase_if(encoded, std::not_fn(absl::ascii_isgraph));
+  return value == encoded;
 }
 
 // Returns all matches. `character_set` is that of `keys`.
@@ -133,9 +153,9 @@ struct StudyMatcher {
   }
 };
 
-// Empty if the study is under the patient of `image`. `text` is null, or has the image's attributes in UTF-8.
+// Empty if the study is under the patient of `image`. `source` is null, or has the image's attributes.
 Result<std::string> describe_patient_difference(StudyMatcher& matcher, const wire::ImageIdentifiers& image,
-                                                const imaging::DicomAttributes* text) {
+                                                const imaging::DicomAttributes* source) {
   TWINFER_ASSIGN_OR_RETURN(const bool has_id, matcher.has_value(DCM_PatientID, image.patient_id()));
   if (!has_id) {
     const bool is_ambiguous = !matcher.is_lossless() && absl::StrContains(image.patient_id(), '?');
@@ -151,21 +171,23 @@ Result<std::string> describe_patient_difference(StudyMatcher& matcher, const wir
   }
   const imaging::DicomAttributes answer = imaging::read_attribute_fields(matcher.study);
   bool is_same_person = get_image_identifiers(answer).patient_digest() == image.patient_digest();
-  if (text != nullptr && answer.patient_birth_date == text->patient_birth_date) {
-    TWINFER_ASSIGN_OR_RETURN(is_same_person,
-                             matcher.has_value(DCM_PatientName, normalize_identifier(text->patient_name)));
+  if (source != nullptr && answer.patient_birth_date == source->patient_birth_date) {
+    const std::string name = normalize_identifier(convert_attributes_to_utf8(*source).patient_name);
+    TWINFER_ASSIGN_OR_RETURN(is_same_person, matcher.has_value(DCM_PatientName, name));
   }
   return std::string(is_same_person ? "" : "another name or birth date, without a Patient ID");
 }
 
-// Leaves only the copied attributes that are updates of `text`, and that the answer has in full.
-Status remove_unconfirmed_updates(StudyMatcher& matcher, const imaging::DicomAttributes& text) {
+// Leaves only the copied attributes that are updates of `source`, and that the answer has in full.
+Status remove_unconfirmed_updates(StudyMatcher& matcher, const imaging::DicomAttributes& source) {
+  const imaging::DicomAttributes text = convert_attributes_to_utf8(source);
   for (const DcmTagKey& tag : list_copied_tags()) {
     const auto field = std::ranges::find(imaging::get_attribute_fields(), tag, &imaging::AttributeField::tag);
     const std::string value = decode_value(matcher.study, tag);
     // An SCP returns an empty value also for an attribute that it does not index.
     bool is_update = value.find_first_not_of("^= ") != std::string::npos &&
                      !has_undeclared_encoding(matcher.study, tag) &&
+                     !ignores_code_extensions(value, tag, source.*field->member, source.character_set) &&
                      !may_be_transcoding(matcher.study, tag, normalize_identifier(text.*field->member));
     if (is_update && DcmTag(tag).getVR().isAffectedBySpecificCharacterSet()) {
       TWINFER_ASSIGN_OR_RETURN(is_update, matcher.has_value(tag, value));
@@ -188,7 +210,7 @@ size_t count_distinct_patients(const QueryMatches& studies) {
 }
 
 Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::ImageIdentifiers& image,
-                                           const imaging::DicomAttributes* text, std::chrono::seconds timeout) {
+                                           const imaging::DicomAttributes* source, std::chrono::seconds timeout) {
   ImageVerdict verdict = {ImageState::kAbsent, "the PACS does not have the image in its study"};
   TWINFER_ASSIGN_OR_RETURN(
       verdict.has_image,
@@ -213,15 +235,15 @@ Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::Image
   const size_t patient_count = count_distinct_patients(verdict.studies);
   std::string difference = fmt::format("{} patients", patient_count);
   if (patient_count == 1) {
-    TWINFER_ASSIGN_OR_RETURN(difference, describe_patient_difference(matcher, image, text));
+    TWINFER_ASSIGN_OR_RETURN(difference, describe_patient_difference(matcher, image, source));
     if (matcher.has_partial_match) {
       difference = "2 patients or more";
     } else {
       verdict.studies.resize(1);
     }
   }
-  if (difference.empty() && text != nullptr) {
-    TWINFER_RETURN_IF_ERROR(remove_unconfirmed_updates(matcher, *text));
+  if (difference.empty() && source != nullptr) {
+    TWINFER_RETURN_IF_ERROR(remove_unconfirmed_updates(matcher, *source));
   }
   verdict.state = difference.empty() ? ImageState::kPresent : ImageState::kConflicting;
   verdict.cause = difference.empty() ? "" : "the PACS has the image's study under " + difference;
@@ -276,8 +298,7 @@ ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& imag
 }
 
 ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, std::chrono::seconds timeout) {
-  const imaging::DicomAttributes text = convert_attributes_to_utf8(image);
-  return get_verdict(query_image_and_study(client, get_image_identifiers(image), &text, timeout));
+  return get_verdict(query_image_and_study(client, get_image_identifiers(image), &image, timeout));
 }
 
 Status copy_patient_attributes(DcmDataset& study, DcmDataset& instance) {
