@@ -23,6 +23,13 @@ second to the first publication. So every seed had another workload.
 
 All 117 pass with the same seeds and limits. One that was compared has the same 292 scans, median and p99 as at 7dd6bfc. A change of the set-up no longer changes a workload.
 
+## The rollouts' random models
+
+`simulation_seeds` then counted 20 seeds with an oversized model at a16096f, and allows 18. The same 18 have one at 7dd6bfc. In seeds 747 and 1839, the rollout
+had drawn another random graph, which needs 5.6 and 4.5 MB beside the first version, at a limit of 4 MiB. Without range gates they need 5.4 and 4.4 MB, so those are not the cause.
+
+A limit of 20, or a second draw after a refusal, would tolerate more refusals than before. `second_model_seeds.h` instead has the 74 graphs that 7dd6bfc drew.
+
 ## What this shows
 
 The limits hold for these workloads, and not for every one. At 7dd6bfc, `CapacityIsServedWithoutRefusals` fails for 1 of 24 other seeds, since it offers a Poisson load

@@ -1,6 +1,7 @@
 #include "simulation/scenario.h"
 
 #include "simulation/process.h"
+#include "simulation/second_model_seeds.h"
 
 namespace twinfer::simulation {
 namespace {
@@ -112,6 +113,9 @@ Scenario generate_scenario(uint64_t seed) {
   if (generator.draw_event(40)) {
     scenario.publish_time = generator.draw_duration(scenario.load_duration);
     scenario.retires_first_version = generator.draw_event(50);
+    if (const auto entry = kSecondModelSeeds.find(seed); entry != kSecondModelSeeds.end()) {
+      scenario.second_model_seed = entry->second;
+    }
   }
   scenario.faults.resize(generator.draw_element<size_t>({0, 1, 1, 1, 2, 2, 3, 3, 4, 6}));
   for (Fault& fault : scenario.faults) {

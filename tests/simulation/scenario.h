@@ -96,6 +96,7 @@ struct Scenario {
   // When the vendor starts to publish and activate a second version.
   std::optional<Duration> publish_time;
   bool retires_first_version = false;
+  std::optional<uint64_t> second_model_seed;  // Replaces the seed that the vendor draws.
   std::vector<Fault> faults;
   std::optional<Contention> contention;
 };

@@ -63,7 +63,9 @@ const Version& Vendor::add_version(std::list<Version>& versions, const model::Co
 }
 
 void Vendor::release_version(bool retires_first_version) {
-  const model::CompiledModel compiled = build_model(scenario_.model_kind, environment_.generator.draw_seed());
+  const uint64_t drawn_seed = environment_.generator.draw_seed();
+  const uint64_t seed = has_version() ? scenario_.second_model_seed.value_or(drawn_seed) : drawn_seed;
+  const model::CompiledModel compiled = build_model(scenario_.model_kind, seed);
   if (exceeds_memory_limit(compiled)) {
     oversized_version_ = &add_version(other_versions_, compiled);
     return;
