@@ -18,6 +18,9 @@ The figures are from a loaded machine with Intel's family 6 model 207, one run e
 Without the simulator, that is about 10 minutes of 32 cores. So most of the time went to idle cores: the throughput tests ran one at a time, each of four test phases
 ended with its longest test, and the lint and the sanitizers' builds waited for all of them.
 
+At a16096f, a full run took 1,126 s and 14,817 CPU s: 137 s of builds, 268 s of throughput tests, and 721 s for the rest. Its compiler and lint caches were mostly warm, and
+other tests used up to 10 cores. A fresh clone has not been timed.
+
 ## The scheduler
 
 | Option | Result |
@@ -38,7 +41,7 @@ The wrapper raises a signal instead, and `test_job_graph.py` checks that.
 
 | Change | Gain |
 |---|---|
-| Three throughput workers, each on 10 cores | 646 s became 354 s, beside other work at a load of about 100. The basis is the earlier measurement of 2.3 to 3.1 cores per fault test, where five at once failed on 18 cores |
+| Three throughput workers, each on 10 cores | 646 s became 268 s, with nine more tests. The basis is the earlier measurement of 2.3 to 3.1 cores per fault test, where five at once failed on 18 cores |
 | ccache's `base_dir` and `hash_dir` in the presets, `-fmacro-prefix-map` for unity sources, and no source path as a macro, which no test read | A clone in another directory gets hits, also for unity sources. These hit only after preprocessing, since CMake 3.25 writes absolute paths into them |
 | A cache of clang-tidy's passes. The key has the tool's package version, its options and configuration, the compile command, and the source with all headers inlined and comments kept | `scripts/check gateway` takes 54 CPU s with a full cache, and took 492 s after a change of widely included headers |
 | Each sanitizer builds only the executables of its tests | Not measured alone. TSan builds 22 executables, and takes 1,250 CPU s |

@@ -331,6 +331,23 @@ Not checked: `access_log_file` across a power loss, since the entries went to th
 scan or of a spool's bytes; database faults; an MTU of 1,500 bytes; `scans_per_weight_mask = 1`; and secrets on the wire. The changes to
 the eviction of versions in `45fec16` and `452c1e0` came after the second run.
 
+## After the queries, tombstones and range bit
+
+A model that wrote none of them ran the check at a16096f, with kills, pauses, cut links, old and empty server disks, a total outage after a rollout, and a database promotion.
+All 1,371 scans equalled `twinfer reference` under 42 faults. No bundle was reused, and 89 further images that the PACS lacked or had under another patient got no report.
+
+| Model | Dealers | Spool | Scans | First result after the total outage |
+|---|---|---|---|---|
+| ResNet-18 | Yes | SQLite | 138 | 4.7 s |
+| Synthetic, with 83 scans out of range | No | PostgreSQL | 601 | 5.2 s |
+| `chest_small` | No | SQLite | 248 | 4.3 s |
+| `chest_small` | Yes | PostgreSQL | 384 | 2.2 s |
+
+An earlier run of `test_crashes_and_a_rollout_keep_the_promises` on a saturated machine recovered in 13.87 s, against a limit of 10 s, with right results. One commit of the gateway
+took 5.4 s, which suggests a stall of the shared disk. The cause is unproven, and nothing was fixed.
+
+Not checked: ResNet-18 without dealers, power loss, restored spools, dropped packets, floods, and secrets on the wire.
+
 ## Review of the fault tests
 
 **"Keep the load running while the faults last" (`5d587e6`)** keeps the first trace, the faults and every assertion, and
