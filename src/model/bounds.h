@@ -49,18 +49,20 @@ Result<std::vector<ChannelBounds>> compute_bounds(const Program& program, const 
 // The values that a node's or an output's declared width allows.
 Interval get_allowed_range(const Requantize& requantize);
 Interval get_allowed_range(const MaxPool& pool);
+Interval get_allowed_range(const Spline& spline);
 Interval get_allowed_range(const Output& output);
 // The same for the first input of any operation. Nothing for a linear one.
 std::optional<Interval> get_declared_range(const Operation& operation);
 
-// The smallest valid Requantize::input_bits and Output::ring_bits. The result can exceed the largest ring.
+// The smallest valid input_bits and Output::ring_bits. The result can exceed the largest ring.
 uint32_t get_required_input_bits(const Requantize& requantize, Interval input, uint32_t max_ring_bits = 32);
+uint32_t get_required_input_bits(const Spline& spline, Interval input);
 uint32_t get_required_output_bits(Interval output);
 
 // The smallest Requantize::activation_bits that allows has_narrow_input.
 uint32_t get_narrow_activation_bits(const Requantize& requantize, const ChannelBounds& input);
 
-// Sets every Requantize::input_bits, MaxPool::minimum, MaxPool::value_bits and Output::ring_bits, then validates the
+// Sets every input_bits, MaxPool::minimum, MaxPool::value_bits and Output::ring_bits, then validates the
 // program. Fails with the name of the first node that needs too many bits.
 Status assign_bit_widths(Program& program, const Parameters& parameters,
                          InputRange input_range = InputRange::kDeclared);

@@ -27,7 +27,7 @@ inline RangeChecks get_range_checks(const Requantize& requantize) {
 
 struct Evaluation {
   std::vector<int64_t> logits_fixed_point;
-  // The elements of all Requantize nodes for which a condition of RangeChecks holds. Each can be an error of any size
+  // The elements of all Requantize and Spline nodes that reach a checked limit. Each can be an error of any size
   // against the float model.
   size_t clamped_count = 0;
 

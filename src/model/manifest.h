@@ -67,6 +67,8 @@ struct OutputDescription {
   imaging::ImageRegion map_region;
   // None, or for each heat map the magnitude below which the program does not resolve it.
   std::vector<double> map_floors;
+  // Whether the maps are segmentation masks: results of their own, with a probability for each cell.
+  bool is_mask = false;
 };
 
 struct Manifest {

@@ -166,6 +166,7 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
       output.mutable_map_region()->Assign(values.begin(), values.end());
     }
     output.mutable_map_floors()->Assign(description.map_floors.begin(), description.map_floors.end());
+    output.set_is_mask(description.is_mask);
     for (const ScoreFunction& function : description.score_functions) {
       encode_score_function(function, *output.add_score_functions());
     }
@@ -210,6 +211,7 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
     manifest.outputs.push_back({output.name(), {output.scales().begin(), output.scales().end()}});
     manifest.outputs.back().map_labels = {output.map_labels().begin(), output.map_labels().end()};
     manifest.outputs.back().map_floors = {output.map_floors().begin(), output.map_floors().end()};
+    manifest.outputs.back().is_mask = output.is_mask();
     const auto& region = output.map_region();
     if (region.size() != (output.map_labels().empty() ? 0 : 4)) {
       return make_error(ErrorCode::kInvalidArgument, "map_region has {} values, expected 4 for a map", region.size());

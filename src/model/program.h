@@ -2,6 +2,7 @@
 // compiler proves that every declared bit width holds for every input, so ring arithmetic gives the same values.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <string>
 #include <variant>
@@ -31,6 +32,9 @@ struct Input {
 struct Convolution {
   ring::Window window;
   uint32_t group_count = 1;
+  // In each output channel, the sum of the squared weights is below 2^squared_norm_bits. 0: undeclared. See
+  // weight_norms.h.
+  uint32_t squared_norm_bits = 0;
 };
 
 // The sum of multipliers[i] * inputs[i], plus a public constant. The inputs have the output's shape.
@@ -81,7 +85,60 @@ struct Requantize {
   uint64_t get_min_input_bits() const { return uint64_t{shift} + activation_bits + (is_unclamped ? 1 : 3); }
 };
 
-using Operation = std::variant<Input, Convolution, WeightedSum, Constant, Concatenation, SumPool, MaxPool, Requantize>;
+// A public piecewise-linear function f of t = floor(x / 2^shift). With T = 2^get_table_bits(), and `table` as in
+// spline.h:
+//   t >= get_first_input() + 2^range_bits:  f = limit
+//   otherwise, with is_rectifier:           f = max(t, 0) + (u < T ? table(u) : 0), where u = t < 0 ? -1 - t : t
+//   otherwise:                              f = 0 <= t < T ? table(t) : 0
+// Each input element satisfies -2^(input_bits - 1) <= x - get_first_input() * 2^shift < 2^(input_bits - 1), and
+// get_min_input_bits() <= input_bits <= get_max_ring_bits().
+struct Spline {
+  uint32_t input_bits = 0;
+  uint32_t shift = 0;
+  uint32_t fraction_bits = 0;  // A segment has 2^fraction_bits inputs.
+  // One of each per segment. The count is a power of two. A slope is the rise over a whole segment.
+  std::vector<int32_t> intercepts;
+  std::vector<int32_t> slopes;
+  uint32_t range_bits = 0;  // At least get_table_bits() + is_rectifier.
+  int32_t limit = 0;
+  bool is_rectifier = false;
+  // The limits that the float model lacks. Reaching one sets the out-of-range bit.
+  bool checks_lower = false;  // t < get_first_input()
+  bool checks_upper = false;  // t >= get_first_input() + 2^range_bits
+
+  uint32_t get_index_bits() const { return std::bit_width(intercepts.size() / 2); }
+  uint32_t get_table_bits() const { return get_index_bits() + fraction_bits; }
+  int64_t get_first_input() const { return is_rectifier ? -(int64_t{1} << get_table_bits()) : 0; }
+  uint64_t get_min_input_bits() const { return uint64_t{shift} + range_bits + 2; }
+};
+
+// Each output element is one input element, or 0. The output's element index is a mixed-radix number with one digit per
+// axis, the first most significant, so the product of the axes' sizes is the output's element count. The element is
+// input[the sum of axes[i][digit i]], or 0 if one of these offsets is kZeroOffset. The axes need not be those of either
+// shape: a transposition, a slice, a padding, a flip and an upsampling each take one offset per index of each axis.
+struct Gather {
+  static constexpr int32_t kZeroOffset = -1;
+
+  std::vector<std::vector<int32_t>> axes;
+};
+
+// A product of secret tensors. Shapes are height x width x channels.
+struct Product {
+  enum class Kind {
+    // inputs[0] * inputs[1], element by element. The output has the shape of inputs[0]. Each dimension of inputs[1] is
+    // the output's, or 1 to broadcast it.
+    kBroadcast = 0,
+    // The sum of the squares of the only input's channels: H x W x C gives H x W x 1.
+    kSumOfSquares = 1,
+    // One matrix product per row: B x M x K times B x K x N gives B x M x N.
+    kMatrix = 2,
+  };
+
+  Kind kind = Kind::kBroadcast;
+};
+
+using Operation = std::variant<Input, Convolution, WeightedSum, Constant, Concatenation, SumPool, MaxPool, Requantize,
+                               Spline, Gather, Product>;
 
 struct Node {
   std::string name;
@@ -144,6 +201,12 @@ inline constexpr size_t kMaxTotalElementCount = size_t{1} << 30;
 inline constexpr double kMaxOperationCount = 0x1p38;
 // A server receives no larger share. Earlier releases compiled such models, so validate_program() accepts them.
 inline constexpr size_t kMaxInputShareBytes = size_t{16} << 20;
+inline constexpr uint32_t kMaxSplineIndexBits = 8;
+inline constexpr uint32_t kMaxSplineTableBits = 18;
+inline constexpr uint32_t kMaxSplineRangeBits = 29;
+inline constexpr int32_t kMaxSplineCoefficient = 1 << 28;  // In magnitude, of intercepts and slopes.
+inline constexpr size_t kMaxGatherAxisCount = 8;
+inline constexpr size_t kMaxGatherOffsetCount = 65536;  // Of all axes of one Gather.
 inline constexpr size_t kMaxOutputCount = 64;
 inline constexpr size_t kMaxOutputElementCount = 32768;
 

@@ -25,9 +25,10 @@ CompiledModel widen_words(CompiledModel model) {
 }
 
 TEST(WideWordsTest, GiveTheResultsOfNarrowWordsAlsoFromAFile) {
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    const CompiledModel narrow = build_random_model(seed);
-    const CompiledModel wide = *parse_model(*serialize_model(widen_words(build_random_model(seed))));
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    const ExtraOperations extra_operations{seed >= 200, seed >= 200, seed >= 200};
+    const CompiledModel narrow = build_random_model(seed, extra_operations);
+    const CompiledModel wide = *parse_model(*serialize_model(widen_words(build_random_model(seed, extra_operations))));
     ASSERT_EQ(wide.manifest.program.word_bits, 64);
     const RingArray input = generate_input(narrow.manifest.program, seed);
     const auto evaluate_model = [&](const CompiledModel& model) {

@@ -18,6 +18,7 @@ struct OperationCase {
   // What the operation's node adds on the default link, by Backend.
   std::array<uint32_t, kBackendCount> flight_counts{};
   std::array<size_t, kBackendCount> peer_bytes{};
+  bool is_refused = false;
 };
 
 // One overload per operation, so a new operation without a case does not compile.
@@ -45,6 +46,17 @@ OperationCase add_case(const model::MaxPool& /*operation*/, ModelBuilder& builde
 OperationCase add_case(const model::Requantize& /*operation*/, ModelBuilder& builder) {
   return {builder.add_requantize(builder.add_convolution(0, 4, make_window(1)), 6), {3, 9, 3}, {3200, 15488, 9088}};
 }
+OperationCase add_case(const model::Spline& /*operation*/, ModelBuilder& builder) {
+  return {.output = builder.add_spline(builder.add_convolution(0, 4, make_window(1)), true), .is_refused = true};
+}
+OperationCase add_case(const model::Gather& /*operation*/, ModelBuilder& builder) {
+  const model::Gather gather = model::testing::make_gather(builder.get_shape(0), {15, -1, 0}, {3, 3}, {1, 0});
+  return {.output = builder.add_gather(0, gather, {3, 2, 2}), .is_refused = true};
+}
+OperationCase add_case(const model::Product& /*operation*/, ModelBuilder& builder) {
+  const TensorIndex scales = builder.add_constant({1, 1, 2}, false);
+  return {.output = builder.add_product(model::Product::Kind::kBroadcast, {0, scales}), .is_refused = true};
+}
 
 template <size_t... kIndexes>
 std::vector<model::Operation> list_operations(std::index_sequence<kIndexes...> /*indexes*/) {
@@ -68,6 +80,10 @@ TEST_P(OperationTest, IsExactWithItsFlightsAndBytes) {
   program.conversion = backend == kAdders ? model::Conversion::kAdder : model::Conversion::kTable;
   program.outputs[0].ring_bits = 28;
   ASSERT_EQ(program.nodes[expected.output].operation.index(), operation_index);
+  ASSERT_EQ(create_plan(program, mode).is_ok(), !expected.is_refused);
+  if (expected.is_refused) {
+    return;
+  }
   for (uint64_t seed = 0; seed < 4; ++seed) {
     testing::expect_exact_result(model, mode, seed);
   }

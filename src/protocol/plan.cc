@@ -30,6 +30,18 @@ std::shared_ptr<const Plan> lower_program(model::Program source, Mode mode, cons
   return std::move(builder).finish_plan(expression_bytes);
 }
 
+Status check_operations(const model::Program& program) {
+  for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
+    const model::Operation& operation = program.nodes[index].operation;
+    if (std::holds_alternative<model::Spline>(operation) || std::holds_alternative<model::Gather>(operation) ||
+        std::holds_alternative<model::Product>(operation)) {
+      return make_error(ErrorCode::kInvalidArgument, "the servers have no protocol for {}",
+                        model::describe_node(program, index));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<unsigned> derive_ring_bits(const model::Program& program) {
@@ -41,6 +53,7 @@ std::vector<unsigned> derive_ring_bits(const model::Program& program) {
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode, size_t max_memory_bytes,
                                                 const LinkProfile& link) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
+  TWINFER_RETURN_IF_ERROR(check_operations(program));
   if (program.word_bits != 32) {
     return make_error(ErrorCode::kInvalidArgument, "the program has {}-bit words, and the gates take only 32",
                       program.word_bits);

@@ -96,6 +96,9 @@ const Definition<Concatenation>& get_definition(const Concatenation& operation);
 const Definition<SumPool>& get_definition(const SumPool& operation);
 const Definition<MaxPool>& get_definition(const MaxPool& operation);
 const Definition<Requantize>& get_definition(const Requantize& operation);
+const Definition<Spline>& get_definition(const Spline& operation);
+const Definition<Gather>& get_definition(const Gather& operation);
+const Definition<Product>& get_definition(const Product& operation);
 
 // Returns visit(definition, the operation in its own type). `AnyOperation` is Operation, or const Operation.
 template <typename AnyOperation, typename Visitor>

@@ -9,7 +9,15 @@ namespace {
 // unsequenced, since a seed must give the same model with every compiler and flag.
 class RandomGraph {
  public:
-  explicit RandomGraph(uint64_t seed) : generator_(~seed), builder_(create_builder(seed)) {}
+  RandomGraph(uint64_t seed, ExtraOperations extra_operations) : generator_(~seed), builder_(create_builder(seed)) {
+    for (const auto& [is_included, step] : {std::pair(extra_operations.has_splines, &RandomGraph::add_spline),
+                                            std::pair(extra_operations.has_gathers, &RandomGraph::add_gather),
+                                            std::pair(extra_operations.has_products, &RandomGraph::add_product)}) {
+      if (is_included) {
+        extra_steps_.push_back(step);
+      }
+    }
+  }
 
   CompiledModel build_model() && {
     for (uint32_t step_count = draw_number(4, 12); step_count > 0; --step_count) {
@@ -30,6 +38,7 @@ class RandomGraph {
   // With these inputs no step exceeds 2^30, but consecutive convolutions and 32-bit rings still occur.
   static constexpr int64_t kMaxLinearInput = 1 << 16;
   static constexpr int64_t kMaxSumInput = 1 << 25;
+  static constexpr int64_t kMaxFactor = 1 << 11;
   static constexpr uint32_t kMaxChannelCount = 48;
 
   uint32_t draw_number(uint32_t minimum, uint32_t maximum) { return minimum + generator_() % (maximum - minimum + 1); }
@@ -95,7 +104,58 @@ class RandomGraph {
     return limit_magnitude(operand, kMaxSumInput);
   }
 
+  TensorIndex add_spline(TensorIndex input) {
+    const bool is_rectifier = draw_number(0, 1) == 0;
+    return builder_.add_spline(limit_magnitude(input, kMaxSumInput), is_rectifier);
+  }
+
+  // The identity, or any indexes with repetitions and zeros.
+  std::vector<int32_t> draw_indexes(uint32_t input_size) {
+    if (draw_number(0, 1) == 0) {
+      return list_indexes(input_size);
+    }
+    std::vector<int32_t> indexes(draw_number(3, 14));
+    std::ranges::generate(indexes, [&] { return static_cast<int32_t>(draw_number(0, input_size)) - 1; });
+    return indexes;
+  }
+
+  TensorIndex add_gather(TensorIndex input) {
+    const ring::Shape shape = builder_.get_shape(input);
+    std::vector<int32_t> rows = draw_indexes(shape.height);
+    std::vector<int32_t> columns = draw_indexes(shape.width);
+    Gather gather = make_gather(shape, std::move(rows), std::move(columns), draw_indexes(shape.channel_count));
+    if (const uint32_t axis = draw_number(0, 3); axis < 2 && gather.axes[2].size() <= 16) {
+      std::swap(gather.axes[axis], gather.axes[2]);
+    }
+    const auto get_size = [&](size_t axis) { return static_cast<uint32_t>(gather.axes[axis].size()); };
+    return builder_.add_gather(input, gather, {get_size(0), get_size(1), get_size(2)});
+  }
+
+  TensorIndex add_product(TensorIndex input) {
+    const TensorIndex left = limit_magnitude(input, kMaxFactor);
+    const ring::Shape shape = builder_.get_shape(left);
+    const auto kind = static_cast<Product::Kind>(draw_number(0, 2));
+    if (kind == Product::Kind::kSumOfSquares) {
+      return builder_.add_product(kind, {left});
+    }
+    const TensorIndex operand = limit_magnitude(draw_operand(left, true), kMaxFactor);
+    const auto draw_size = [&](uint32_t size) {
+      return kind == Product::Kind::kMatrix || draw_number(0, 1) ? size : 1;
+    };
+    ring::Shape right_shape{draw_size(shape.height), draw_size(shape.width), draw_size(shape.channel_count)};
+    Gather gather = make_gather(shape, list_indexes(right_shape.height), list_indexes(right_shape.width),
+                                list_indexes(right_shape.channel_count));
+    if (kind == Product::Kind::kMatrix) {
+      std::swap(gather.axes[1], gather.axes[2]);
+      std::swap(right_shape.width, right_shape.channel_count);
+    }
+    return builder_.add_product(kind, {left, builder_.add_gather(operand, gather, right_shape)});
+  }
+
   TensorIndex add_step(TensorIndex input) {
+    if (!extra_steps_.empty() && draw_number(0, 2) == 0) {
+      return (this->*extra_steps_[draw_number(0, extra_steps_.size() - 1)])(input);
+    }
     switch (draw_number(0, 8)) {
       case 0:
       case 1:
@@ -127,10 +187,13 @@ class RandomGraph {
   std::mt19937_64 generator_;
   ModelBuilder builder_;
   std::vector<TensorIndex> chain_ = {0};
+  std::vector<TensorIndex (RandomGraph::*)(TensorIndex)> extra_steps_;
 };
 
 }  // namespace
 
-CompiledModel build_random_model(uint64_t seed) { return RandomGraph(seed).build_model(); }
+CompiledModel build_random_model(uint64_t seed, ExtraOperations extra_operations) {
+  return RandomGraph(seed, extra_operations).build_model();
+}
 
 }  // namespace twinfer::model::testing

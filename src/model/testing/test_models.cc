@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "model/bounds.h"
 #include "model/evaluator.h"
@@ -83,7 +84,7 @@ TensorIndex ModelBuilder::add_max_pool(TensorIndex input, ring::Window window) {
                   get_windowed_shape(get_shape(input), window, get_shape(input).channel_count));
 }
 
-TensorIndex ModelBuilder::add_requantize(TensorIndex input, uint32_t activation_bits, int32_t minimum) {
+uint32_t ModelBuilder::choose_shift(TensorIndex input, uint32_t result_bits) {
   // The probe is an output within the size limit, whatever the size of `input`.
   program_.nodes.push_back({"probe", SumPool{}, {input}, {1, 1, get_shape(input).channel_count}});
   parameters_.emplace_back();
@@ -99,8 +100,34 @@ TensorIndex ModelBuilder::add_requantize(TensorIndex input, uint32_t activation_
   for (const uint32_t value : tensors[input]) {
     magnitude = std::max<uint32_t>(magnitude, std::abs(static_cast<int32_t>(value)));
   }
-  const uint32_t shift = std::max<uint32_t>(std::bit_width(magnitude), activation_bits + 1) - activation_bits - 1;
+  return std::max<uint32_t>(std::bit_width(magnitude), result_bits) - result_bits;
+}
+
+TensorIndex ModelBuilder::add_requantize(TensorIndex input, uint32_t activation_bits, int32_t minimum) {
+  const uint32_t shift = choose_shift(input, activation_bits + 1);
   return add_node(Requantize{0, shift, activation_bits, minimum}, {input}, get_shape(input));
+}
+
+TensorIndex ModelBuilder::add_spline(TensorIndex input, bool is_rectifier) {
+  Spline spline{.fraction_bits = 3, .range_bits = is_rectifier ? 8U : 6U, .limit = 192, .is_rectifier = is_rectifier};
+  spline.shift = choose_shift(input, is_rectifier ? 8 : 7);
+  for (size_t segment = 0; segment < 8; ++segment) {
+    spline.intercepts.push_back(static_cast<int32_t>(generator_() % 201) - 100);
+    spline.slopes.push_back(static_cast<int32_t>(generator_() % 61) - 30);
+  }
+  return add_node(std::move(spline), {input}, get_shape(input));
+}
+
+TensorIndex ModelBuilder::add_gather(TensorIndex input, Gather gather, ring::Shape shape) {
+  return add_node(std::move(gather), {input}, shape);
+}
+
+TensorIndex ModelBuilder::add_product(Product::Kind kind, std::vector<TensorIndex> inputs) {
+  ring::Shape shape = get_shape(inputs[0]);
+  if (kind != Product::Kind::kBroadcast) {
+    shape.channel_count = kind == Product::Kind::kMatrix ? get_shape(inputs[1]).channel_count : 1;
+  }
+  return add_node(Product{kind}, std::move(inputs), shape);
 }
 
 int64_t ModelBuilder::get_magnitude(TensorIndex tensor) const {
@@ -132,6 +159,24 @@ CompiledModel ModelBuilder::build_model(const std::string& name, const std::vect
 
 ring::Window make_window(uint32_t size, uint32_t stride, uint32_t padding) {
   return {{size, stride, 1, padding}, {size, stride, 1, padding}};
+}
+
+Gather make_gather(const ring::Shape& input, std::vector<int32_t> rows, std::vector<int32_t> columns,
+                   std::vector<int32_t> channels) {
+  Gather gather{{std::move(rows), std::move(columns), std::move(channels)}};
+  const std::array strides = {input.width * input.channel_count, input.channel_count, 1U};
+  for (size_t axis = 0; axis < strides.size(); ++axis) {
+    for (int32_t& index : gather.axes[axis]) {
+      index = index < 0 ? Gather::kZeroOffset : index * static_cast<int32_t>(strides[axis]);
+    }
+  }
+  return gather;
+}
+
+std::vector<int32_t> list_indexes(uint32_t count, int32_t first) {
+  std::vector<int32_t> indexes(count);
+  std::iota(indexes.begin(), indexes.end(), first);
+  return indexes;
 }
 
 CompiledModel set_clips(CompiledModel model, bool is_clip) {

@@ -24,6 +24,10 @@ class ModelBuilder {
   TensorIndex add_max_pool(TensorIndex input, ring::Window window);
   // Chooses the shift on a seeded input, so that the largest values are clamped and most are not.
   TensorIndex add_requantize(TensorIndex input, uint32_t activation_bits, int32_t minimum = 0);
+  // A seeded table of 8 segments of 8 inputs. Chooses the shift likewise. Checks no limit.
+  TensorIndex add_spline(TensorIndex input, bool is_rectifier);
+  TensorIndex add_gather(TensorIndex input, Gather gather, ring::Shape shape);
+  TensorIndex add_product(Product::Kind kind, std::vector<TensorIndex> inputs);
 
   ring::Shape get_shape(TensorIndex tensor) const { return program_.nodes[tensor].shape; }
   // The proved bound on the tensor's absolute values.
@@ -34,6 +38,8 @@ class ModelBuilder {
 
  private:
   TensorIndex add_node(Operation operation, std::vector<TensorIndex> inputs, ring::Shape shape);
+  // The shift that leaves `result_bits` bits of the tensor's largest magnitude on a seeded input.
+  uint32_t choose_shift(TensorIndex input, uint32_t result_bits);
 
   std::mt19937_64 generator_;
   Program program_;
@@ -42,6 +48,13 @@ class ModelBuilder {
 
 // A square window.
 ring::Window make_window(uint32_t size, uint32_t stride = 1, uint32_t padding = 0);
+
+// Output[row][column][channel] is input[rows[row]][columns[column]][channels[channel]], or 0 if an index is negative.
+Gather make_gather(const ring::Shape& input, std::vector<int32_t> rows, std::vector<int32_t> columns,
+                   std::vector<int32_t> channels);
+
+// first, first + 1, ...
+std::vector<int32_t> list_indexes(uint32_t count, int32_t first = 0);
 
 // Sets is_clip in every Requantize. The test models clamp by design, so without it nearly every scan is out of range.
 CompiledModel set_clips(CompiledModel model, bool is_clip);
@@ -53,9 +66,15 @@ CompiledModel build_tiny_model(uint64_t seed);
 CompiledModel build_residual_model(uint64_t seed, uint32_t image_size = 32, uint32_t channel_count = 8,
                                    const std::vector<uint32_t>& block_strides = {1, 2});
 
-// "random": a graph over all operations, with signed inputs and activations, consecutive linear layers, padding,
-// dilation, groups and several outputs. Every node reaches an output.
-CompiledModel build_random_model(uint64_t seed);
+struct ExtraOperations {
+  bool has_splines = false;
+  bool has_gathers = false;
+  bool has_products = false;
+};
+
+// "random": a graph over the operations of ReLU networks and `extra_operations`, with signed inputs and activations,
+// consecutive linear layers, padding, dilation, groups and several outputs. Every node reaches an output.
+CompiledModel build_random_model(uint64_t seed, ExtraOperations extra_operations = {});
 
 // Uniform in the Input node's range.
 RingArray generate_input(const Program& program, uint64_t seed);

@@ -62,6 +62,9 @@ const OperationLowering<model::Concatenation>& get_lowering(const model::Concate
 const OperationLowering<model::SumPool>& get_lowering(const model::SumPool& operation);
 const OperationLowering<model::MaxPool>& get_lowering(const model::MaxPool& operation);
 const OperationLowering<model::Requantize>& get_lowering(const model::Requantize& operation);
+const OperationLowering<model::Spline>& get_lowering(const model::Spline& operation);
+const OperationLowering<model::Gather>& get_lowering(const model::Gather& operation);
+const OperationLowering<model::Product>& get_lowering(const model::Product& operation);
 
 // Returns visit(lowering, the node's operation in its own type).
 template <typename Visitor>
