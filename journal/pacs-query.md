@@ -51,11 +51,17 @@ corrected from `4711` to `Ж4711` got its report under `4711`. And `Иванов
 - The answer must still be a possible transcoding of the key, since a PACS may ignore case or an optional key. An answer in UTF-8 needs no further query.
 - Equal matches are one patient only if the key matches all of them: `4711` and `Ж4711` give equal answers, and so do two locations of one study.
 - A key has no escapes. `*` and `\` become `?`, which fixes the length. A literal `?` cannot be confirmed, so its report waits.
-- An empty issuer may have lost every character, which the key `?*` shows. For a Patient ID that failed: Orthanc does not match `Ж` with `?*`.
+- An empty issuer may have lost every character, which the key `?*` shows.
+- For an empty Patient ID or name that is not enough, since Orthanc's index has no `Ж` to match `?*`. Nor does it know the standard's `""`. It does
+  match the list `\` with exactly the empty value. So an answer in a declared character set other than UTF-8 needs both keys, and a PACS without lists waits.
+  Waiting for UTF-8 in every such case would have cost each scan without an ID its automatic report in a default Orthanc.
+- Orthanc keeps ` 1012` and `1012` apart, although DICOM calls the space padding. Waiting would stop reports in every PACS that strips it, so the report takes the PACS's spelling.
 - An update is confirmed in the same way, or a rename to `Łukasz` would give the report `ukasz`. An empty value, or one in an undeclared encoding, is no update.
 - Orthanc reads only the first of two character sets, and so indexes `山田` with its escape sequences as `$B;3ED(B`, or `Иван` as `¸ÒÐÝ`. That passed as a confirmed update. An answer
-  that is such a reading of the image's own bytes is now none. Comparing the ASCII bytes of every value would hide an update of `Müller` to `Möller`.
-- A recheck has only a digest of the name. So it marks a request without a Patient ID as orphaned if the answer loses part of the name. It retracts nothing.
+  that may be such a reading of the image's own bytes is now none. Comparing the ASCII bytes of every value would hide an update of `Müller` to `Möller`.
+  Converting the whole value in the first character set missed 5 of 6 further names: that set may lack a byte, or read 0x5C as `¥`. So each byte is read alone.
+- A recheck has only a digest of the name. It first lets the PACS confirm that the answer's name is complete. Otherwise a different digest proves nothing, and the
+  request counts as unchecked. The first version called it orphaned.
 
 Of the first 22 cases in `tests/test_orthanc_character_sets.py`, 14 failed before this change. It adds one query for the ID, up to two for an issuer, and
 one for each updated text. Their time was not measured, and the figures below are for two queries.

@@ -5,9 +5,11 @@ import json
 
 import pydicom
 import pytest
+from conftest import wait_until
 from mock_pacs import create_scan
 from pydicom.charset import convert_encodings
 from pydicom.valuerep import PersonName
+from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 from test_orthanc_corrections import start_site
 
@@ -18,6 +20,26 @@ UTF8 = "ISO_IR 192"
 def site(run_twinfer, start_cluster, tmp_path_factory):
     with start_site(run_twinfer, start_cluster, tmp_path_factory.mktemp("orthanc")) as running_site:
         yield running_site
+
+
+@pytest.fixture(scope="module")
+def utf8_site(run_twinfer, start_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("orthanc")
+    with start_site(run_twinfer, start_cluster, directory, DefaultEncoding="Utf8") as running_site:
+        yield running_site
+
+
+@pytest.fixture(scope="module")
+def rechecking_site(run_twinfer, start_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("orthanc")
+    with start_site(run_twinfer, start_cluster, directory, "recheck_interval_s=0.2") as running_site:
+        yield running_site
+
+
+def count_rechecks(gateway):
+    outcomes = ["confirmed", "orphaned", "failed"]
+    names = [f'twinfer_gateway_dicom_rechecks_total{{outcome="{outcome}"}}' for outcome in outcomes]
+    return sum(gateway.cluster.get_metric("gateway0", name) for name in names)
 
 
 def list_result_patients(site, scan):
@@ -42,6 +64,7 @@ def list_result_patients(site, scan):
         {"PatientID": "I1", "IssuerOfPatientID": "ГКБ"},
         {"PatientID": "I2", "IssuerOfPatientID": "ГКБ 1"},
         {"PatientID": "", "PatientName": "Łukasz^Nowak", "SpecificCharacterSet": "ISO_IR 101"},
+        {"PatientID": "", "PatientName": ""},
     ],
 )
 def test_uncorrected_scan_gets_a_report_with_its_patient(site, attributes):
@@ -62,6 +85,8 @@ def test_uncorrected_scan_gets_a_report_with_its_patient(site, attributes):
         ({"PatientID": "J1", "IssuerOfPatientID": "A"}, {"IssuerOfPatientID": "AЖ"}, "another Issuer"),
         ({"PatientID": "J2", "IssuerOfPatientID": "ГКБ"}, {"IssuerOfPatientID": "ЦРБ"}, "another Issuer"),
         ({"PatientID": "", "PatientName": "ukasz^Nowak"}, {"PatientName": "Łukasz^Nowak"}, "another name"),
+        ({"PatientID": ""}, {"PatientID": "ЖЮ"}, "another Patient ID"),
+        ({"PatientID": "", "PatientName": ""}, {"PatientName": "Петров"}, "another name"),
     ],
 )
 def test_correction_that_the_answer_omits_stops_the_report(site, attributes, correction, cause):
@@ -99,9 +124,17 @@ def test_report_takes_only_a_complete_name_from_the_answer(site, patient_id, new
         ("E1", ["ISO 2022 IR 6", "ISO 2022 IR 87"], b"Yamada^Tarou=\x1b$B;3ED\x1b(B^\x1b$BB@O:\x1b(B"),
         ("E2", ["ISO 2022 IR 6", "ISO 2022 IR 149"], b"Hong^Gildong=\x1b$)C\xfb\xf3^\x1b$)C\xd1\xce\xd4\xd7"),
         ("E3", ["ISO 2022 IR 100", "ISO 2022 IR 144"], b"M\xfcller^\x1b-L\xb8\xd2\xd0\xdd\x1b-A"),
+        ("E4", ["ISO 2022 IR 13", "ISO 2022 IR 87"], b"\xd4\xcf\xd3\xc4=\x1b$B;3K\\\x1b(J"),
+        ("E5", ["ISO 2022 IR 13", "ISO 2022 IR 87"], b"\xd1\xd7=\x1b$BB<;~\x1b(J"),
+        ("E6", ["ISO 2022 IR 6", "ISO 2022 IR 87"], b"Yamamoto=\x1b$B;3K\\\x1b(B^\x1b$BB@O:\x1b(B"),
+        ("E7", ["ISO 2022 IR 126", "ISO 2022 IR 144"], b"\xc1^\x1b-L\xb8\xd2\xd0\xdd\x1b-F"),
+        ("E8", ["ISO 2022 IR 138", "ISO 2022 IR 144"], b"Cohen^\x1b-L\xb8\xd2\xd0\xdd\xe0\x1b-H"),
+        ("E9", ["ISO 2022 IR 127", "ISO 2022 IR 100"], b"Ali^\x1b-AZo\xeb\xfc\x1b-G"),
     ],
 )
-def test_name_that_the_pacs_misreads_is_no_update(site, patient_id, character_sets, name):
+@pytest.mark.parametrize("site_fixture", ["site", "utf8_site"])
+def test_name_that_the_pacs_misreads_is_no_update(request, site_fixture, patient_id, character_sets, name):
+    site = request.getfixturevalue(site_fixture)
     scan = create_scan(SpecificCharacterSet=character_sets, PatientID=patient_id, PatientName=name)
     site.archive_instance(scan)
     site.send_to_gateway(scan)
@@ -112,6 +145,15 @@ def test_name_that_the_pacs_misreads_is_no_update(site, patient_id, character_se
     assert names == [str(PersonName(name, convert_encodings(character_sets)))] * 3
 
 
+def test_update_of_a_name_with_code_extensions_is_adopted(utf8_site):
+    character_sets, name = ["ISO 2022 IR 100", "ISO 2022 IR 144"], b"Ash^\x1b-L\xb8\xd2\xd0\xdd\x1b-A"
+    scan = create_scan(SpecificCharacterSet=character_sets, PatientID="E10", PatientName=name)
+    utf8_site.archive_instance(change_scan(scan, SpecificCharacterSet=UTF8, PatientName="Ash^Пётр"))
+    utf8_site.send_to_gateway(scan)
+    assert utf8_site.wait_for_attempt(scan) == "delivered"
+    assert list_result_patients(utf8_site, scan) == [("E10", "Ash^Пётр")] * 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Orthanc indexes the ID as 3, like a corrected one")
 def test_patient_id_that_the_pacs_misreads_gets_its_report(site):
     scan = create_scan(SpecificCharacterSet=["ISO 2022 IR 6", "ISO 2022 IR 100"], PatientID="Ä3")
@@ -120,9 +162,40 @@ def test_patient_id_that_the_pacs_misreads_gets_its_report(site):
     assert site.wait_for_attempt(scan) == "delivered"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no key distinguishes an empty Patient ID from this one")
-def test_assigned_patient_id_without_latin_characters_stops_the_report(site):
-    scan = create_scan(SpecificCharacterSet=UTF8, PatientID="")
-    site.archive_instance(change_scan(scan, PatientID="ЖЮ"))
+@pytest.mark.parametrize(
+    ("image_id", "pacs_id"), [(" 1012", "1012"), ("1013", "  1013"), (" 1014", " 1014"), (" Ж1015", "Ж1015")]
+)
+def test_report_has_the_leading_spaces_of_the_patient_id_in_the_pacs(site, image_id, pacs_id):
+    scan = create_scan(SpecificCharacterSet=UTF8, PatientID=image_id)
+    resources = site.archive_instance(change_scan(scan, PatientID=pacs_id))
     site.send_to_gateway(scan)
-    assert "another Patient ID" in site.wait_for_attempt(scan)
+    assert site.wait_for_attempt(scan) == "delivered"
+    assert len(json.loads(site.orthanc.send_request(f"/studies/{resources['ParentStudy']}/instances"))) == 3
+
+
+@pytest.mark.parametrize(
+    ("name", "new_name", "is_orphaned", "is_unchecked"),
+    [
+        ("Ash^Ann", "Ash^Ann", False, False),
+        ("Ash^Ann", "Birch^Bob", True, False),
+        ("ukasz^Nowak", "Łukasz^Nowak", True, False),
+        ("Łukasz^Nowak", "Łukasz^Nowak", False, True),
+    ],
+)
+def test_recheck_without_a_patient_id_finds_only_a_proven_correction(
+    rechecking_site, name, new_name, is_orphaned, is_unchecked
+):
+    site = rechecking_site
+    scan = create_scan(SpecificCharacterSet=UTF8, PatientID="", PatientName=name)
+    resources = site.archive_instance(scan)
+    site.send_to_gateway(scan)
+    assert site.wait_for_attempt(scan) == "delivered"
+    if new_name != name:
+        site.orthanc.send_request(f"/studies/{resources['ParentStudy']}", method="DELETE")
+        site.archive_instance(change_scan(scan, PatientName=new_name))
+    # The spool has at most 4 requests, so each of them has had a whole recheck after 12 more.
+    initial_count = count_rechecks(site.gateway)
+    wait_until(lambda: count_rechecks(site.gateway) >= initial_count + 12, 120)
+    (request,) = run_command(site.gateway, "find", study_instance_uid=scan.StudyInstanceUID)
+    state = request.get("recheck", {})
+    assert (state.get("is_orphaned", False), bool(state.get("error"))) == (is_orphaned, is_unchecked)

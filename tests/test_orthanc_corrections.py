@@ -63,13 +63,13 @@ class Site:
 
 
 @contextlib.contextmanager
-def start_site(run_twinfer, start_cluster, directory, *report_keys):
+def start_site(run_twinfer, start_cluster, directory, *report_keys, **orthanc_settings):
     orthanc = Orthanc(directory)
     keys = [f"address=127.0.0.1:{orthanc.dicom_port}", "ae_title=ORTHANC", "overlays=true", *report_keys]
     settings = [f"dicom.reports.{key}" for key in keys]
     with (
         start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
-        orthanc.run_process(cluster.get_node("gateway0")["dicom_port"]),
+        orthanc.run_process(cluster.get_node("gateway0")["dicom_port"], **orthanc_settings),
     ):
         cluster.publish_model(compile_linear_model(run_twinfer, directory, "chest"))
         yield Site(Gateway(cluster), orthanc)

@@ -106,7 +106,7 @@ DEMOGRAPHICS = {"PatientName": "Birch^Bob", "PatientBirthDate": "19800202", "Pat
         (UTF8 | {"PatientName": "Иванов^Иван"}, LATIN | {"PatientName": "^"}, False),
         ({"IssuerOfPatientID": ""}, {"IssuerOfPatientID": "PACS"}, False),
         ({"IssuerOfPatientID": "EAST"}, {"IssuerOfPatientID": ""}, False),
-        ({"PatientID": "  4711"}, {"PatientID": "4711"}, False),
+        ({"PatientID": "  4711"}, {"PatientID": "4711"}, True),
         ({"PatientID": ""}, {}, False),
     ],
 )

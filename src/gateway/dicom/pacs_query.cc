@@ -59,22 +59,31 @@ bool may_be_transcoding(DcmDataset& match, const DcmTagKey& tag, std::string_vie
   return answer.empty();
 }
 
-// Whether `value`, in UTF-8, is what a PACS reads from the image's own bytes if it supports no ISO 2022 code extension.
-// It takes the escape sequences of `encoded` for text, or skips them and stays in the first character set.
-bool ignores_code_extensions(std::string value, const DcmTagKey& tag, std::string encoded,
-                             const std::string& character_sets) {
+// Whether `value`, in UTF-8, may be what a PACS reads from the image's own bytes if it supports no ISO 2022 code
+// extension. It takes the escape sequences of `encoded` for text or skips them, and reads each other byte in the first
+// character set, or omits it.
+bool ignores_code_extensions(std::string value, const std::string& encoded, const std::string& character_sets) {
   static const std::regex kEscapeSequence("\x1b[ -/]{1,2}[0-~]");
   const std::string unescaped = std::regex_replace(encoded, kEscapeSequence, "");
   if (unescaped == encoded) {
     return false;
   }
   const std::string first_character_set = character_sets.substr(0, character_sets.find('\\'));
-  if (value == normalize_identifier(imaging::convert_value_to_utf8(first_character_set, tag, unescaped))) {
-    return true;
+  // The replacement character, and JIS X 0201's characters at ASCII's backslash and tilde.
+  absl::StrReplaceAll({{"\uFFFD", ""}, {"\u00A5", ""}, {"\u203E", ""}}, &value);
+  for (const char byte : unescaped) {
+    const std::string character =
+        imaging::decode_utf8_or_latin1(imaging::convert_value_to_utf8(first_character_set, DCM_PatientName, {byte}));
+    if (!imaging::is_ascii(character)) {
+      absl::StrReplaceAll({{character, ""}}, &value);
+    }
   }
-  std::erase_if(value, std::not_fn(absl::ascii_isgraph));
-  std::erase_if(encoded, std::not_fn(absl::ascii_isgraph));
-  return value == encoded;
+  const auto select_alphanumerics = [](std::string text) {
+    std::erase_if(text, std::not_fn(absl::ascii_isalnum));
+    return text;
+  };
+  return imaging::is_ascii(value) && (select_alphanumerics(value) == select_alphanumerics(encoded) ||
+                                      select_alphanumerics(value) == select_alphanumerics(unescaped));
 }
 
 // Returns all matches. `character_set` is that of `keys`.
@@ -112,11 +121,26 @@ struct StudyMatcher {
     }));
   }
 
+  // An empty key matches every value. So "?*" must match none, and a PACS that may have transcoded the answer must
+  // match a list of empty values: its index may lack the same characters.
+  Result<bool> confirm_empty_value(const DcmTagKey& tag) {
+    TWINFER_ASSIGN_OR_RETURN(const size_t nonempty_count, count_matches(tag, "?*", ""));
+    if (nonempty_count > 0 || get_character_set(study).empty()) {
+      return nonempty_count == 0;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const size_t empty_count, count_matches(tag, "\\", ""));
+    has_partial_match |= empty_count > 0 && empty_count < match_count;
+    return empty_count >= match_count;
+  }
+
   // `expected` is in UTF-8, without padding.
   Result<bool> has_value(const DcmTagKey& tag, const std::string& expected) {
     const bool is_equal = decode_value(study, tag) == expected;
-    if (is_lossless() || expected.empty() || !may_be_transcoding(study, tag, expected)) {
+    if (is_lossless() || !may_be_transcoding(study, tag, expected)) {
       return is_equal;
+    }
+    if (expected.empty()) {
+      return confirm_empty_value(tag);
     }
     if (absl::StrContains(expected, '?')) {  // In an answer and in a key, it may stand for any character.
       return false;
@@ -158,9 +182,12 @@ Result<std::string> describe_patient_difference(StudyMatcher& matcher, const wir
                                                 const imaging::DicomAttributes* source) {
   TWINFER_ASSIGN_OR_RETURN(const bool has_id, matcher.has_value(DCM_PatientID, image.patient_id()));
   if (!has_id) {
-    const bool is_ambiguous = !matcher.is_lossless() && absl::StrContains(image.patient_id(), '?');
-    return std::string(is_ambiguous ? "another Patient ID, or one with a question mark, which needs an answer in UTF-8"
-                                    : "another Patient ID");
+    if (!matcher.is_lossless() && absl::StrContains(image.patient_id(), '?')) {
+      return std::string("another Patient ID, or one with a question mark, which needs an answer in UTF-8");
+    }
+    return std::string(image.patient_id().empty() && decode_value(matcher.study, DCM_PatientID).empty()
+                           ? "another Patient ID, or an empty one, which this PACS can confirm only in UTF-8"
+                           : "another Patient ID");
   }
   TWINFER_ASSIGN_OR_RETURN(const bool has_issuer, matcher.has_compatible_issuer(image.issuer_of_patient_id()));
   if (!has_issuer) {
@@ -170,24 +197,33 @@ Result<std::string> describe_patient_difference(StudyMatcher& matcher, const wir
     return std::string();
   }
   const imaging::DicomAttributes answer = imaging::read_attribute_fields(matcher.study);
-  bool is_same_person = get_image_identifiers(answer).patient_digest() == image.patient_digest();
-  if (source != nullptr && answer.patient_birth_date == source->patient_birth_date) {
-    const std::string name = normalize_identifier(convert_attributes_to_utf8(*source).patient_name);
-    TWINFER_ASSIGN_OR_RETURN(is_same_person, matcher.has_value(DCM_PatientName, name));
+  const std::string name = normalize_identifier(convert_attributes_to_utf8(source ? *source : answer).patient_name);
+  TWINFER_ASSIGN_OR_RETURN(const bool has_name, matcher.has_value(DCM_PatientName, name));
+  const bool has_digest = get_image_identifiers(answer).patient_digest() == image.patient_digest();
+  if (source == nullptr && !has_name && !has_digest) {
+    return Error{ErrorCode::kFailedPrecondition,
+                 "the image has no Patient ID, and the PACS's answer omits characters of the name; a recheck needs an "
+                 "answer in UTF-8"};
   }
+  const bool is_same_person =
+      has_name && (source ? answer.patient_birth_date == source->patient_birth_date : has_digest);
   return std::string(is_same_person ? "" : "another name or birth date, without a Patient ID");
 }
 
 // Leaves only the copied attributes that are updates of `source`, and that the answer has in full.
 Status remove_unconfirmed_updates(StudyMatcher& matcher, const imaging::DicomAttributes& source) {
   const imaging::DicomAttributes text = convert_attributes_to_utf8(source);
+  // The PACS has then confirmed a key without leading spaces, and those of the answer may follow a lost character.
+  if (decode_value(matcher.study, DCM_PatientID) != normalize_identifier(text.patient_id)) {
+    matcher.study.findAndDeleteElement(DCM_PatientID);
+  }
   for (const DcmTagKey& tag : list_copied_tags()) {
     const auto field = std::ranges::find(imaging::get_attribute_fields(), tag, &imaging::AttributeField::tag);
     const std::string value = decode_value(matcher.study, tag);
     // An SCP returns an empty value also for an attribute that it does not index.
     bool is_update = value.find_first_not_of("^= ") != std::string::npos &&
                      !has_undeclared_encoding(matcher.study, tag) &&
-                     !ignores_code_extensions(value, tag, source.*field->member, source.character_set) &&
+                     !ignores_code_extensions(value, source.*field->member, source.character_set) &&
                      !may_be_transcoding(matcher.study, tag, normalize_identifier(text.*field->member));
     if (is_update && DcmTag(tag).getVR().isAffectedBySpecificCharacterSet()) {
       TWINFER_ASSIGN_OR_RETURN(is_update, matcher.has_value(tag, value));
@@ -303,6 +339,12 @@ ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& im
 
 Status copy_patient_attributes(DcmDataset& study, DcmDataset& instance) {
   const bool has_same_character_set = get_character_set(study) == get_character_set(instance);
+  // DICOM calls leading spaces padding, but a PACS may keep the two spellings of an ID apart.
+  const auto count_leading_spaces = [](std::string_view id) { return std::min(id.find_first_not_of(' '), id.size()); };
+  std::string patient_id = imaging::get_verbatim_string(instance, DCM_PatientID);
+  patient_id.replace(0, count_leading_spaces(patient_id),
+                     count_leading_spaces(imaging::get_verbatim_string(study, DCM_PatientID)), ' ');
+  TWINFER_RETURN_IF_ERROR(put_strings(instance, {{DCM_PatientID, patient_id}}));
   QueryKeys changes;
   for (const DcmTagKey& tag : list_copied_tags()) {
     if (study.tagExists(tag)) {

@@ -50,7 +50,7 @@ ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& imag
 ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, std::chrono::seconds timeout);
 
 // Gives `instance` the updates in `study`, which is the match of the preceding function, so that it reverts none in the
-// PACS. Converts `instance` to UTF-8 if a new value needs that.
+// PACS, and the PACS's padding of the Patient ID. Converts `instance` to UTF-8 if a new value needs that.
 Status copy_patient_attributes(DcmDataset& study, DcmDataset& instance);
 
 }  // namespace twinfer::gateway
