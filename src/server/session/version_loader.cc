@@ -1,0 +1,188 @@
+#include "server/session/version_loader.h"
+
+#include "server/wire_format.h"
+#include "supply/two_party_source/pad_job.h"
+
+namespace twinfer::server {
+namespace {
+
+constexpr size_t kMaxPrefilledVersionCount = 4;
+constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kPrefillDelayAfterEviction = std::chrono::minutes(1);
+
+PartyBytes get_source_bytes(const SessionContext& session) {
+  const size_t task_bytes =
+      session.server.has_dealers() ? 0 : supply::get_pad_task_bytes(*session.generation_parameters.ot);
+  const auto get_bytes = [&](size_t worker_count) {
+    return session.source.get_memory_bytes() + (worker_count - session.get_common_worker_count()) * task_bytes;
+  };
+  return {get_bytes(session.server.workers.get_thread_count()), get_bytes(session.partner_worker_count)};
+}
+
+}  // namespace
+
+VersionLoader::VersionLoader(const SessionContext& session, MemoryBudget& memory, SessionVersions& versions,
+                             Callback<void(ModelVersionId)> on_unloaded)
+    : session_(session),
+      memory_(memory),
+      versions_(versions),
+      on_unloaded_(std::move(on_unloaded)),
+      source_reservation_(memory.reserve_bytes(get_source_bytes(session))),
+      selector_(session.server.loop, session.server.config.bundle_timeout) {}
+
+void VersionLoader::update_stored_versions() {
+  for (const auto& [version_id, served] : session_.server.catalog.get_versions()) {
+    if (const auto [entry, is_new] = versions_.try_emplace(version_id); is_new) {
+      entry->second.model_reservation = memory_.reserve_bytes({served->byte_count, 0});
+      if (has_read_catalog_) {
+        entry->second.demand.record_publication(session_.server.loop.get_time());
+      }
+    }
+  }
+  has_read_catalog_ = true;
+  update_fixed_bytes();
+}
+
+void VersionLoader::handle_heartbeat(const wire::PeerHeartbeat& heartbeat) {
+  if (heartbeat.has_model_memory()) {
+    follower_models_ = heartbeat.model_memory();
+  }
+}
+
+// The servers may store different versions, for example after a publication that only one of them has refused.
+void VersionLoader::update_fixed_bytes() {
+  size_t stored_bytes = 0;
+  size_t deleted_bytes = 0;
+  for (const auto& [version_id, version] : versions_) {
+    (session_.server.catalog.get_versions().contains(version_id) ? stored_bytes : deleted_bytes) +=
+        version.model_reservation.get_total_bytes();
+  }
+  const size_t follower_stored_bytes = follower_models_ ? follower_models_->stored_bytes() : stored_bytes;
+  const size_t follower_deleted_bytes = follower_models_ ? follower_models_->deleted_bytes() : deleted_bytes;
+  follower_model_reservation_ = memory_.reserve_bytes({0, follower_stored_bytes + follower_deleted_bytes});
+  const PartyBytes source_bytes = get_source_bytes(session_);
+  fixed_bytes_ = {source_bytes[0] + stored_bytes, source_bytes[1] + follower_stored_bytes};
+}
+
+Party VersionLoader::get_fullest_party() const {
+  return std::ranges::min(std::array{Party::kLeader, Party::kFollower}, {}, [this](Party party) {
+    return static_cast<double>(memory_.get_limit_bytes(party)) -
+           static_cast<double>(fixed_bytes_[get_party_index(party)]);
+  });
+}
+
+size_t VersionLoader::get_working_bytes() const {
+  const Party party = get_fullest_party();
+  const size_t limit_bytes = memory_.get_limit_bytes(party);
+  return limit_bytes - std::min(limit_bytes, fixed_bytes_[get_party_index(party)]);
+}
+
+void VersionLoader::update_loaded_versions() {
+  const TimePoint now = session_.server.loop.get_time();
+  auto loaded_count = static_cast<size_t>(std::ranges::count_if(
+      versions_, [](const auto& entry) { return entry.second.pool != nullptr || entry.second.is_loading; }));
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      if (!version.demand.is_in_use() && version.pool->is_idle()) {
+        unload_version(version_id, version);
+      }
+      continue;
+    }
+    const bool may_prefill = version.demand.is_in_use() &&
+                             (loaded_count < kMaxPrefilledVersionCount || version.demand.is_activating()) &&
+                             now >= version.next_prefill_time;
+    if (!version.is_loading && version.demand.get_state() != admission::VersionState::kRetired &&
+        now >= version.next_load_time && (version.demand.is_unmet() || may_prefill)) {
+      load_version(version_id, version);
+      ++loaded_count;
+    }
+  }
+  std::erase_if(versions_, [](const auto& entry) {
+    return entry.second.demand.get_state() == admission::VersionState::kRetired && entry.second.pool == nullptr &&
+           !entry.second.is_loading;
+  });
+}
+
+void VersionLoader::load_version(ModelVersionId version_id, SessionVersion& version) {
+  version.is_loading = true;
+  load_session_model(session_, session_.server.catalog.find_version(version_id),
+                     lifetime_.bind_callback([this, version_id, &version](Result<SessionModel> model) {
+                       if (!model.is_ok()) {
+                         record_load_failure(version, model.get_error());
+                         return;
+                       }
+                       version.loaded_model = *std::move(model);
+                       wire::PeerMessage message;
+                       message.set_version_id_to_load(version_id.to_bytes());
+                       session_.link.send_control_message(message);
+                     }));
+}
+
+void VersionLoader::record_load_failure(SessionVersion& version, Error error) {
+  version.is_loading = false;
+  version.load_error = std::move(error);
+  version.next_load_time = session_.server.loop.get_time() + kLoadRetryDelay;
+}
+
+Status VersionLoader::handle_version_outcome(const wire::PeerOutcome& outcome) {
+  TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(outcome.id()));
+  const auto entry = versions_.find(version_id);
+  auto model = entry == versions_.end() ? nullptr : std::move(entry->second.loaded_model);
+  if (!model) {
+    return make_error(ErrorCode::kProtocolViolation, "unexpected load of model version {}", version_id.to_hex());
+  }
+  SessionVersion& version = entry->second;
+  version.is_loading = false;
+  version.load_error.reset();
+  if (outcome.has_error()) {
+    record_load_failure(version, decode_error(outcome.error()));
+  } else {
+    version.pool = std::make_unique<VersionPool>(session_, std::move(model), memory_, selector_);
+  }
+  return {};
+}
+
+void VersionLoader::unload_version(ModelVersionId version_id, SessionVersion& version) {
+  version.pool->close_pool();
+  version.pool.reset();
+  on_unloaded_(version_id);
+  wire::PeerMessage message;
+  message.set_version_id_to_unload(version_id.to_bytes());
+  session_.link.send_control_message(message);
+}
+
+void VersionLoader::evict_version(ModelVersionId version_id) {
+  SessionVersion& version = versions_.at(version_id);
+  unload_version(version_id, version);
+  version.next_prefill_time = session_.server.loop.get_time() + kPrefillDelayAfterEviction;
+}
+
+VersionPool* VersionLoader::find_pool(ModelVersionId version_id) const {
+  const auto version = versions_.find(version_id);
+  return version == versions_.end() ? nullptr : version->second.pool.get();
+}
+
+Status VersionLoader::check_version(ModelVersionId version_id) const {
+  const VersionPool* pool = find_pool(version_id);
+  if (pool == nullptr && session_.server.catalog.find_version(version_id) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "model version {} is retired", version_id.to_hex());
+  }
+  const Party party = get_fullest_party();
+  const size_t needed_bytes =
+      pool == nullptr ? 0 : fixed_bytes_[get_party_index(party)] + pool->get_model().get_minimum_memory_bytes();
+  if (needed_bytes > memory_.get_limit_bytes(party)) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the models and one scan need {:.1f} MiB; the memory limit leaves {:.1f} MiB",
+                      needed_bytes / 0x1p20, memory_.get_limit_bytes(party) / 0x1p20);
+  }
+  return {};
+}
+
+// A load is retried only while the version is needed, so an older error may be outdated.
+bool VersionLoader::is_load_failing(ModelVersionId version_id) const {
+  const auto entry = versions_.find(version_id);
+  return entry != versions_.end() && entry->second.load_error &&
+         (entry->second.is_loading || session_.server.loop.get_time() < entry->second.next_load_time + kLoadRetryDelay);
+}
+
+}  // namespace twinfer::server
