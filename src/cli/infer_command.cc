@@ -9,8 +9,8 @@
 #include "cli/hospital_runtime.h"
 #include "cli/progress_bar.h"
 #include "cli/scan_output.h"
-#include "gateway/result_picture.h"
-#include "gateway/spool/input_codec.h"
+#include "gateway/core/input_codec.h"
+#include "gateway/rendering/result_picture.h"
 #include "imaging/preprocessing.h"
 #include "imaging/scan_list.h"
 

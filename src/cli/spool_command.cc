@@ -1,11 +1,11 @@
 #include "cli/command.h"
 #include "cli/hospital_runtime.h"
 #include "gateway/config.h"
-#include "gateway/dicom/report.h"
-#include "gateway/pair_update_cache.h"
-#include "gateway/record_storage.h"
+#include "gateway/evaluation/pair_update_cache.h"
+#include "gateway/evaluation/record_storage.h"
+#include "gateway/recovery/spool_recovery.h"
+#include "gateway/rendering/report.h"
 #include "gateway/restore_witness.h"
-#include "gateway/spool/spool_recovery.h"
 
 namespace twinfer::cli {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/chrono.h>
 #include <prometheus/gauge.h>
 
-#include "gateway/dicom/instance_header.h"
-#include "gateway/dicom/pacs_query.h"
+#include "gateway/delivery/pacs_query.h"
+#include "gateway/rendering/instance_header.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/access_log_import.h"
 #include "gateway/http/routes.h"
-#include "gateway/spool/spool_transfer.h"
+#include "gateway/recovery/access_log_import.h"
+#include "gateway/recovery/spool_transfer.h"
 
 namespace twinfer::gateway {
 namespace {

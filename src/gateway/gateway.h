@@ -1,11 +1,11 @@
 // A hospital's gateway: its interfaces, the spool, and the client for the pairs.
 #pragma once
 
-#include "gateway/canary_service.h"
+#include "gateway/delivery/delivery_service.h"
 #include "gateway/deployment_checks.h"
-#include "gateway/dicom/dicom_service.h"
-#include "gateway/pair_update_cache.h"
-#include "gateway/record_storage.h"
+#include "gateway/evaluation/canary_service.h"
+#include "gateway/evaluation/pair_update_cache.h"
+#include "gateway/evaluation/record_storage.h"
 #include "gateway/restore_witness.h"
 
 namespace twinfer::gateway {

@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "gateway/dicom/image_identifiers.h"
-#include "gateway/result_picture.h"
+#include "gateway/core/image_identifiers.h"
+#include "gateway/rendering/result_picture.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/spool/same_acquisition.h"

@@ -3,10 +3,10 @@
 
 #include <atomic>
 
-#include "gateway/dispatcher.h"
-#include "gateway/receipt_clock.h"
-#include "gateway/request_service.h"
-#include "gateway/telemetry.h"
+#include "gateway/core/receipt_clock.h"
+#include "gateway/evaluation/dispatcher.h"
+#include "gateway/intake/request_service.h"
+#include "gateway/intake/telemetry.h"
 #include "imaging/decoder_pool.h"
 
 namespace twinfer::gateway {

@@ -8,7 +8,7 @@
 #include "cli/field_output.h"
 #include "cli/progress_bar.h"
 #include "cli/study/study_file.h"
-#include "gateway/dicom/image_identifiers.h"
+#include "gateway/core/image_identifiers.h"
 #include "imaging/decoder_pool.h"
 #include "imaging/eligibility.h"
 #include "imaging/scan_list.h"

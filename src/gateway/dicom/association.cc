@@ -6,7 +6,7 @@
 #include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
 
-#include "gateway/request_body.h"
+#include "gateway/core/request_body.h"
 #include "identity/certificate.h"
 #include "imaging/dicom/dataset.h"
 

@@ -3,9 +3,9 @@
 
 #include <dcmtk/dcmnet/dimse.h>
 
-#include "gateway/dicom/intake.h"
+#include "gateway/core/resource_quota.h"
 #include "gateway/dicom/socket_layer.h"
-#include "gateway/resource_quota.h"
+#include "gateway/intake/dicom_intake.h"
 
 namespace twinfer::gateway {
 

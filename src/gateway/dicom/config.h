@@ -5,7 +5,7 @@
 #include <set>
 
 #include "config/endpoint.h"
-#include "gateway/request.h"
+#include "gateway/core/request.h"
 #include "identity/credentials.h"
 #include "imaging/eligibility.h"
 

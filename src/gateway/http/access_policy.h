@@ -12,7 +12,7 @@
 
 #include "base/result.h"
 #include "config/endpoint.h"
-#include "gateway/access_log.h"
+#include "gateway/core/access_log.h"
 #include "model/digest.h"
 #include "transport/http_message.h"
 

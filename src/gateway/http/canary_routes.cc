@@ -2,7 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include "gateway/canary_service.h"
+#include "gateway/evaluation/canary_service.h"
 #include "gateway/http/routes.h"
 
 namespace twinfer::gateway {

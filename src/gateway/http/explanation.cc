@@ -1,6 +1,6 @@
 #include "gateway/http/explanation.h"
 
-#include "gateway/access_log.h"
+#include "gateway/core/access_log.h"
 
 namespace twinfer::gateway {
 namespace {

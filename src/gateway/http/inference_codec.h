@@ -1,8 +1,8 @@
 // Request and response bodies of the Open Inference Protocol, with the binary tensor extension.
 #pragma once
 
+#include "gateway/core/request.h"
 #include "gateway/http/response.h"
-#include "gateway/request.h"
 
 namespace twinfer::gateway {
 

@@ -1,5 +1,5 @@
 // Finds, cancels and erases the requests of a patient or study. Identifiers go in the body, since proxies log URLs.
-#include "gateway/dicom/image_identifiers.h"
+#include "gateway/core/image_identifiers.h"
 #include "gateway/http/explanation.h"
 #include "gateway/http/routes.h"
 #include "gateway/spool/tombstone_store.h"

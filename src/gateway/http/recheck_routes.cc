@@ -1,5 +1,5 @@
 // What the rechecks have found in the PACS: the lists for administrators, and the part of an erasure's response.
-#include "gateway/dicom/dicom_service.h"
+#include "gateway/delivery/delivery_service.h"
 #include "gateway/http/explanation.h"
 #include "gateway/http/routes.h"
 

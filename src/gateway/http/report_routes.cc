@@ -1,8 +1,8 @@
 // The reports that await the PACS: list, retry, release and drop.
 #include <absl/strings/numbers.h>
 
-#include "gateway/dicom/report.h"
 #include "gateway/http/routes.h"
+#include "gateway/rendering/report.h"
 
 namespace twinfer::gateway {
 namespace {

@@ -1,7 +1,7 @@
 #include "gateway/http/routes.h"
 #include "model/result_json.h"
 
-#include "gateway/dicom/image_identifiers.h"
+#include "gateway/core/image_identifiers.h"
 
 namespace twinfer::gateway {
 namespace {

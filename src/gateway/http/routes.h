@@ -2,9 +2,9 @@
 #pragma once
 
 #include "gateway/http/server.h"
-#include "gateway/request_service.h"
+#include "gateway/intake/request_service.h"
+#include "gateway/intake/telemetry.h"
 #include "gateway/spool/request_search.h"
-#include "gateway/telemetry.h"
 
 namespace twinfer::gateway {
 

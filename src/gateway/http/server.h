@@ -6,9 +6,9 @@
 #include <regex>
 
 #include "base/worker_pool.h"
+#include "gateway/core/request_body.h"
 #include "gateway/http/access_policy.h"
 #include "gateway/http/response.h"
-#include "gateway/request_body.h"
 #include "transport/http_listener.h"
 
 namespace twinfer::gateway {

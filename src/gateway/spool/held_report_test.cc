@@ -1,5 +1,5 @@
 // Refused corrections and restored copies, on either database.
-#include "gateway/spool/spool_transfer.h"
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {

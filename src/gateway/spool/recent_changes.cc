@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "gateway/dicom/image_identifiers.h"
+#include "gateway/core/image_identifiers.h"
 #include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {

@@ -1,6 +1,6 @@
 #include "gateway/spool/recheck_schedule.h"
 
-#include "gateway/spool/spool_transfer.h"
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {

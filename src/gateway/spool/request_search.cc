@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "gateway/dicom/image_identifiers.h"
+#include "gateway/core/image_identifiers.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/resend_rule.h"

@@ -4,12 +4,12 @@
 
 #include <set>
 
-#include "gateway/dicom/image_identifiers.h"
+#include "gateway/core/image_identifiers.h"
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/restored_reports.h"
-#include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
 namespace {

@@ -1,6 +1,6 @@
 #include "gateway/spool/restored_reports.h"
 
-#include "gateway/dicom/report.h"
+#include "gateway/rendering/report.h"
 #include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/dicom/image_identifiers.h"
-#include "gateway/dicom/instance_header.h"
+#include "gateway/core/image_identifiers.h"
+#include "gateway/core/input_codec.h"
+#include "gateway/rendering/instance_header.h"
 #include "gateway/spool/identifier_index.h"
-#include "gateway/spool/input_codec.h"
 #include "gateway/spool/picture_sketch.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/resend_rule.h"

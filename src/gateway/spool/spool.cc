@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/core/input_codec.h"
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/spool/identifier_index.h"
-#include "gateway/spool/input_codec.h"
 #include "gateway/spool/log_origin.h"
 #include "gateway/spool/move_conflicts.h"
 #include "gateway/spool/recent_changes.h"
-#include "gateway/spool/spool_transfer.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {

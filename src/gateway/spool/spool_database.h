@@ -9,7 +9,7 @@
 #include <mutex>
 #include <set>
 
-#include "gateway/request.h"
+#include "gateway/core/request.h"
 #include "gateway/spool/spool_format.h"
 #include "gateway/spool/spool_key.h"
 #include "gateway/spool/watermark.h"

@@ -1,7 +1,7 @@
 #include "gateway/spool/spool_format.h"
 
 #include "base/file.h"
-#include "gateway/request.h"
+#include "gateway/core/request.h"
 #include "storage/postgres_connection.h"
 #include "storage/sqlite_format.h"
 #include "storage/sqlite_log.h"

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "fleet.pb.h"
-#include "gateway/spool/input_codec.h"
-#include "gateway/spool/spool_transfer.h"
+#include "gateway/core/input_codec.h"
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {

@@ -1,6 +1,6 @@
 // The files and the clock of a spool in SQLite.
 #include "base/file.h"
-#include "gateway/spool/input_codec.h"
+#include "gateway/core/input_codec.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/testing/spool_fixture.h"
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/dicom/image_identifiers.h"
+#include "gateway/core/image_identifiers.h"
 #include "gateway/spool/document_store.h"
 #include "gateway/spool/tombstone_effects.h"
 #include "imaging/eligibility.h"

@@ -2,7 +2,7 @@
 #include "gateway/spool/tombstone_store.h"
 
 #include "base/file.h"
-#include "gateway/access_log_import.h"
+#include "gateway/recovery/access_log_import.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/testing/spool_fixture.h"
 

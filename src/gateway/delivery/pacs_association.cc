@@ -1,0 +1,228 @@
+#include "gateway/delivery/pacs_association.h"
+#include "imaging/dicom/dataset.h"
+
+#include <arpa/inet.h>
+#include <dcmtk/dcmdata/dcistrmb.h>
+#include <dcmtk/dcmdata/dcostrmb.h>
+#include <dcmtk/ofstd/ofsockad.h>
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr int kConnectionTimeoutS = 5;
+constexpr int kNegotiationTimeoutS = 30;
+constexpr Uint16 kResponseCommandBit = 0x8000;
+
+// A warning means that the PACS has stored the report, with changes. Some answer a second copy with "duplicate".
+bool is_acknowledgement(Uint16 status) {
+  return status == STATUS_Success || DICOM_WARNING_STATUS(status) || status == STATUS_N_DuplicateSOPInstance;
+}
+
+// DCMTK has 64 bytes for an address, which is too little for some host names. Neither address is transmitted.
+OFCondition set_numeric_addresses(T_ASC_Parameters* parameters, const config::Address& peer) {
+  OFSockAddr address;
+  OFStandard::getAddressByHostname(peer.host.c_str(), address);
+  if (address.getFamily() != AF_INET) {
+    return makeDcmnetCondition(DULC_UNKNOWNHOST, OF_error, "the host name has no IPv4 address");
+  }
+  std::array<char, INET_ADDRSTRLEN> host{};
+  inet_ntop(AF_INET, &address.getSockaddr_in()->sin_addr, host.data(), host.size());
+  return ASC_setPresentationAddresses(parameters, "localhost", fmt::format("{}:{}", host.data(), peer.port).c_str());
+}
+
+}  // namespace
+
+PacsAssociation::PacsAssociation(std::string calling_ae_title, const DicomPeer& peer,
+                                 std::vector<const char*> sop_class_uids,
+                                 std::shared_ptr<DcmTLSTransportLayer> tls_layer)
+    : calling_ae_title_(std::move(calling_ae_title)),
+      peer_(peer),
+      sop_class_uids_(std::move(sop_class_uids)),
+      layer_(std::move(tls_layer)) {}
+
+PacsAssociation::~PacsAssociation() { abort_association(); }
+
+Status PacsAssociation::open_association() {
+  OFCondition condition = request_association();
+  if (condition.bad()) {
+    free_association();
+  } else if (!accepts_class(sop_class_uids_.front())) {
+    condition = NET_EC_NoAcceptablePresentationContexts;
+    abort_association();
+  }
+  if (condition.bad()) {
+    return make_error(
+        ErrorCode::kUnavailable, "no association for {} with {} at {}: {}",
+        sop_class_uids_.front() == std::string_view(UID_EnhancedSRStorage) ? "Enhanced SR" : "Study Root C-FIND",
+        peer_.ae_title, peer_.address.to_string(), condition.text());
+  }
+  return {};
+}
+
+OFCondition PacsAssociation::request_association() {
+  dcmConnectionTimeout.set(kConnectionTimeoutS);
+  T_ASC_Parameters* parameters = nullptr;
+  OFCondition condition = ASC_initializeNetwork(NET_REQUESTOR, 0, kNegotiationTimeoutS, &network_);
+  condition = condition.good() ? ASC_setTransportLayer(network_, &layer_, /*takeoverOwnership=*/0) : condition;
+  condition = condition.good() ? ASC_createAssociationParameters(&parameters, ASC_DEFAULTMAXPDU) : condition;
+  if (condition.bad()) {
+    return condition;
+  }
+  ASC_setTransportLayerType(parameters, /*useSecureLayer=*/OFTrue);
+  ASC_setAPTitles(parameters, calling_ae_title_.c_str(), peer_.ae_title.c_str(), nullptr);
+  std::array syntaxes = {UID_LittleEndianExplicitTransferSyntax, UID_LittleEndianImplicitTransferSyntax};
+  for (size_t index = 0; index < sop_class_uids_.size(); ++index) {
+    ASC_addPresentationContext(parameters, T_ASC_PresentationContextID(2 * index + 1), sop_class_uids_[index],
+                               syntaxes.data(), syntaxes.size());
+  }
+  condition = set_numeric_addresses(parameters, peer_.address);
+  const std::jthread timer = layer_.start_timer(std::chrono::seconds(kConnectionTimeoutS + kNegotiationTimeoutS));
+  condition = condition.good() ? ASC_requestAssociation(network_, parameters, &association_) : condition;
+  if (association_ == nullptr) {  // Otherwise it owns the parameters.
+    ASC_destroyAssociationParameters(&parameters);
+  }
+  return condition;
+}
+
+bool PacsAssociation::accepts_class(const char* sop_class_uid) const {
+  return is_open() && ASC_findAcceptedPresentationContextID(association_, sop_class_uid) != 0;
+}
+
+Status PacsAssociation::store_instance(DcmDataset& instance, std::chrono::seconds timeout) {
+  T_DIMSE_Message message = {DIMSE_C_STORE_RQ};
+  T_DIMSE_C_StoreRQ& request = message.msg.CStoreRQ;
+  request = {
+      .MessageID = association_->nextMsgID++, .Priority = DIMSE_PRIORITY_MEDIUM, .DataSetType = DIMSE_DATASET_PRESENT};
+  imaging::get_string(instance, DCM_SOPClassUID).copy(request.AffectedSOPClassUID, DIC_UI_LEN);
+  imaging::get_string(instance, DCM_SOPInstanceUID).copy(request.AffectedSOPInstanceUID, DIC_UI_LEN);
+  QueryMatches datasets;
+  TWINFER_ASSIGN_OR_RETURN(
+      const Uint16 status,
+      exchange_messages(message, request.MessageID, request.AffectedSOPClassUID, instance, timeout, datasets));
+  if (!is_acknowledgement(status)) {
+    // The PACS's Error Comment could name the patient.
+    return make_error(ErrorCode::kUnavailable, "the PACS answered with status {:04X}", status);
+  }
+  return {};
+}
+
+Result<QueryMatches> PacsAssociation::find_matches(DcmDataset& query, std::chrono::seconds timeout) {
+  constexpr std::string_view kSopClassUid = UID_FINDStudyRootQueryRetrieveInformationModel;
+  if (!accepts_class(kSopClassUid.data())) {
+    return make_error(ErrorCode::kUnavailable, "{} at {} does not accept Study Root C-FIND from {}", peer_.ae_title,
+                      peer_.address.to_string(), calling_ae_title_);
+  }
+  T_DIMSE_Message message = {DIMSE_C_FIND_RQ};
+  T_DIMSE_C_FindRQ& request = message.msg.CFindRQ;
+  request = {
+      .MessageID = association_->nextMsgID++, .Priority = DIMSE_PRIORITY_MEDIUM, .DataSetType = DIMSE_DATASET_PRESENT};
+  kSopClassUid.copy(request.AffectedSOPClassUID, DIC_UI_LEN);
+  QueryMatches matches;
+  TWINFER_ASSIGN_OR_RETURN(
+      const Uint16 status,
+      exchange_messages(message, request.MessageID, request.AffectedSOPClassUID, query, timeout, matches));
+  if (status != STATUS_Success) {
+    return make_error(ErrorCode::kUnavailable, "the PACS answered a C-FIND with status {:04X}", status);
+  }
+  return matches;
+}
+
+Result<Uint16> PacsAssociation::exchange_messages(T_DIMSE_Message& request, Uint16 message_id,
+                                                  const char* sop_class_uid, DcmDataset& dataset,
+                                                  std::chrono::seconds timeout, QueryMatches& matches) {
+  const T_ASC_PresentationContextID context_id = ASC_findAcceptedPresentationContextID(association_, sop_class_uid);
+  layer_.set_send_timeout(timeout);
+  OFCondition condition =
+      DIMSE_sendMessageUsingMemoryData(association_, context_id, &request, nullptr, &dataset, nullptr, nullptr);
+  Response response = {STATUS_Pending};
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const std::jthread timer = layer_.start_timer(timeout);
+  const bool is_query = request.CommandField == DIMSE_C_FIND_RQ;
+  // The standard has no pending status for a C-STORE, but some archives send one before the final status.
+  while (condition.good() && DICOM_PENDING_STATUS(response.status)) {
+    condition = receive_response(request.CommandField | kResponseCommandBit, message_id, response);
+    if (condition.good() && is_query && response.has_dataset) {
+      auto match = std::make_unique<DcmDataset>();
+      condition = matches.size() < kMaxMatchCount
+                      ? receive_dataset(context_id, *match)
+                      : makeDcmnetCondition(DIMSEC_OUTOFRESOURCES, OF_error,
+                                            fmt::format("over {} matches", kMaxMatchCount).c_str());
+      if (DICOM_PENDING_STATUS(response.status)) {
+        matches.push_back(std::move(match));
+      }
+    }
+  }
+  if (condition.bad()) {
+    condition = std::chrono::steady_clock::now() >= deadline ? DIMSE_NODATAAVAILABLE : condition;
+    abort_association();
+    return make_error(ErrorCode::kUnavailable, "{} failed: {}", is_query ? "C-FIND" : "C-STORE", condition.text());
+  }
+  return response.status;
+}
+
+// The fixed buffer bounds the memory and the parser's recursion.
+OFCondition PacsAssociation::receive_dataset(T_ASC_PresentationContextID context_id, DcmDataset& dataset) {
+  std::vector<char> buffer(kMaxMatchBytes);
+  DcmOutputBufferStream output(buffer.data(), offile_off_t(buffer.size()));
+  T_ASC_PresentationContext context{};
+  OFCondition condition = ASC_findAcceptedPresentationContext(association_->params, context_id, &context);
+  condition = condition.good()
+                  ? DIMSE_receiveDataSetInFile(association_, DIMSE_BLOCKING, 0, &context_id, &output, nullptr, nullptr)
+                  : condition;
+  if (condition.bad()) {
+    return condition;
+  }
+  DcmInputBufferStream input;
+  input.setBuffer(buffer.data(), output.tell());
+  input.setEos();
+  dataset.transferInit();
+  condition = dataset.read(input, DcmXfer(context.acceptedTransferSyntax).getXfer());
+  dataset.transferEnd();
+  return condition;
+}
+
+OFCondition PacsAssociation::receive_response(Uint16 command_field, Uint16 message_id, Response& response) {
+  T_DIMSE_Message message{};
+  T_ASC_PresentationContextID context_id = 0;
+  DcmDataset* command = nullptr;
+  const OFCondition condition =
+      DIMSE_receiveCommand(association_, DIMSE_BLOCKING, 0, &context_id, &message, nullptr, &command);
+  const std::unique_ptr<DcmDataset> command_owner(command);
+  // DCMTK also fails for a response whose optional UIDs are empty, so this reads the command itself.
+  if (command == nullptr || command->findAndGetUint16(DCM_Status, response.status).bad()) {
+    return condition.bad() ? condition : DIMSE_BADMESSAGE;
+  }
+  const auto has_value = [&](const DcmTagKey& tag, Uint16 expected) {
+    Uint16 value = 0;
+    return command->findAndGetUint16(tag, value).good() && value == expected;
+  };
+  if (!has_value(DCM_CommandField, command_field) || !has_value(DCM_MessageIDBeingRespondedTo, message_id)) {
+    return makeDcmnetCondition(DIMSEC_UNEXPECTEDRESPONSE, OF_error, "the response belongs to another message");
+  }
+  response.has_dataset = !has_value(DCM_CommandDataSetType, DIMSE_DATASET_NULL);
+  return EC_Normal;
+}
+
+void PacsAssociation::release_association() {
+  const std::jthread timer = layer_.start_timer(std::chrono::seconds(kNegotiationTimeoutS));
+  if (ASC_releaseAssociation(association_).good()) {
+    free_association();
+  }
+  abort_association();
+}
+
+void PacsAssociation::abort_association() {
+  if (association_ != nullptr) {
+    layer_.shut_down_socket(SHUT_RD);  // DCMTK would wait for the peer to close it.
+    ASC_abortAssociation(association_);
+  }
+  free_association();
+}
+
+void PacsAssociation::free_association() {
+  ASC_destroyAssociation(&association_);
+  ASC_dropNetwork(&network_);
+  layer_.release_socket();
+}
+
+}  // namespace twinfer::gateway

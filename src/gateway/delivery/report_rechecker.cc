@@ -1,0 +1,257 @@
+#include "gateway/delivery/report_rechecker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "gateway/delivery/report_recheck.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSchedulePollInterval = 1s;
+constexpr Duration kJobTimeout = 10s;
+// After consecutive failures, so that a PACS that fails every query gets few.
+constexpr Duration kMinFailureDelay = 50ms;
+constexpr Duration kMaxFailureDelay = 15s;
+// A PACS that serves one association at a time does not answer a second request.
+constexpr Duration kMaxReportNegotiationDelay = 250ms;
+// Bounds the wait for a cancelled association, whose thread may be resolving a name or waiting for the spool.
+constexpr Duration kCancellationTimeout = 1s;
+
+const char* get_recheck_outcome_name(const wire::RecheckState& state) {
+  return !state.error_message().empty()                    ? "failed"
+         : state.alert() != wire::RecheckState::ALERT_NONE ? "misfiled"
+         : state.is_orphaned()                             ? "orphaned"
+                                                           : "confirmed";
+}
+
+}  // namespace
+
+ReportRechecker::ReportRechecker(const DicomConfig& config, PacsTlsLayers tls_layers, Spool& spool,
+                                 const AccessLog& access_log, prometheus::Registry& metrics,
+                                 prometheus::Gauge& lag_seconds)
+    : config_(config),
+      tls_layers_(std::move(tls_layers)),
+      database_(spool.get_database()),
+      schedule_(database_, spool.get_gateway_name(), config.report_destination->recheck_interval),
+      access_log_(access_log),
+      lag_seconds_(lag_seconds),
+      outcomes_(metrics, "twinfer_gateway_dicom_rechecks_total", "Rechecks of an image and its report in the PACS"),
+      thread_([this] { run_rechecks(); }) {}
+
+ReportRechecker::~ReportRechecker() {
+  const std::scoped_lock lock(mutex_);
+  is_stopping_ = is_client_cancelled_ = true;
+  if (client_) {
+    client_->cancel_transfers();
+  }
+  changed_.notify_all();
+}
+
+std::vector<RecheckedRequest> ReportRechecker::recheck_requests(std::vector<RecheckedRequest> requests,
+                                                                std::string patient_id) {
+  const size_t request_count = requests.size();
+  const auto job = std::make_shared<Job>(Job{std::move(requests), std::move(patient_id)});
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(job);
+  changed_.notify_all();
+  changed_.wait_for(lock, kJobTimeout, [&] { return !job->is_runnable(); });
+  std::erase(jobs_, job);
+  requests.assign(job->requests.begin(), job->requests.begin() + ptrdiff_t(request_count));
+  for (RecheckedRequest& request : std::span(requests).subspan(std::min(job->done_count, request_count))) {
+    request.stored.mutable_recheck()->set_error_message(
+        job->error_message.value_or(fmt::format("the rechecks have not ended within {} s", to_seconds(kJobTimeout))));
+  }
+  return requests;
+}
+
+Status ReportRechecker::open_report_association(PacsAssociation& association) {
+  std::unique_lock lock(mutex_);
+  ++opening_report_count_;
+  const bool has_rival = client_.has_value();
+  lock.unlock();
+  std::future<Status> first_attempt = std::async(has_rival ? std::launch::async : std::launch::deferred,
+                                                 [&] { return association.open_association(); });
+  const bool is_delayed = first_attempt.wait_for(kMaxReportNegotiationDelay) == std::future_status::timeout;
+  Status status = is_delayed ? Status() : first_attempt.get();
+  if (has_rival && (is_delayed || !status.is_ok())) {
+    lock.lock();
+    if (client_) {
+      is_client_cancelled_ = true;
+      client_->cancel_transfers();
+    }
+    changed_.wait_for(lock, kCancellationTimeout, [&] { return !client_; });
+    lock.unlock();
+    status = is_delayed ? first_attempt.get() : status;
+    if (!status.is_ok()) {  // The PACS needs a moment to notice the abort.
+      std::this_thread::sleep_for(kMinFailureDelay);
+      status = association.open_association();
+    }
+  }
+  lock.lock();
+  --opening_report_count_;
+  changed_.notify_all();
+  return status;
+}
+
+void ReportRechecker::run_rechecks() {
+  Duration failure_delay{};
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_) {
+    const auto is_runnable = [](const auto& job) { return job->is_runnable(); };
+    const auto position = std::ranges::find_if(jobs_, is_runnable);
+    const std::shared_ptr<Job> job = position == jobs_.end() ? nullptr : *position;
+    lock.unlock();
+    if (job != nullptr) {
+      run_job_step(*job);
+      lock.lock();
+      continue;
+    }
+    const Result<bool> has_worked = run_batch();
+    failure_delay = has_worked.is_ok() ? Duration() : std::clamp(2 * failure_delay, kMinFailureDelay, kMaxFailureDelay);
+    if (failure_delay == kMaxFailureDelay) {
+      spdlog::warn("cannot recheck reports in the PACS: {}", has_worked.get_error().message);
+    }
+    if (has_worked.is_ok() && *has_worked) {
+      lock.lock();
+      continue;
+    }
+    close_client();
+    lock.lock();
+    changed_.wait_for(lock, has_worked.is_ok() ? kSchedulePollInterval : failure_delay,
+                      [&] { return is_stopping_ || std::ranges::any_of(jobs_, is_runnable); });
+  }
+  lock.unlock();
+  close_client();
+}
+
+void ReportRechecker::run_job_step(Job& job) {
+  std::unique_lock lock(mutex_);
+  Status status;
+  if (job.done_count < job.requests.size()) {
+    RecheckedRequest request = job.requests[job.done_count];
+    lock.unlock();
+    status = recheck_request(request);
+    lock.lock();
+    if (status.is_ok()) {
+      job.requests[job.done_count++] = std::move(request);
+    }
+  } else {
+    lock.unlock();
+    const Result<std::vector<RecheckedRequest>> requests = find_patient_requests(job.patient_id);
+    lock.lock();
+    if (requests.is_ok()) {
+      job.requests.insert(job.requests.end(), requests->begin(), requests->end());
+      job.patient_id.clear();
+    } else {
+      status = requests.get_error();
+    }
+  }
+  if (!status.is_ok() && !is_client_cancelled_) {
+    job.error_message = status.get_error().message;
+  }
+  changed_.notify_all();
+}
+
+Result<std::vector<RecheckedRequest>> ReportRechecker::find_patient_requests(const std::string& patient_id) {
+  TWINFER_RETURN_IF_ERROR(open_client());
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<std::string> study_uids, query_patient_studies(*client_, patient_id));
+  std::vector<RecheckedRequest> requests;
+  for (const std::string& study_uid : study_uids) {
+    TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> study_requests, load_study_requests(database_, study_uid));
+    std::ranges::move(study_requests, std::back_inserter(requests));
+  }
+  return requests;
+}
+
+Result<bool> ReportRechecker::run_batch() {
+  TWINFER_ASSIGN_OR_RETURN(RecheckBatch batch, schedule_.claim_batch());
+  lag_seconds_.Set(to_seconds(batch.lag));
+  if (batch.entries.empty()) {
+    return false;
+  }
+  const TimePoint deadline = std::chrono::steady_clock::now() + RecheckSchedule::kLeaseTimeout / 2;
+  const auto has_job = [this] {
+    const std::scoped_lock lock(mutex_);
+    return !jobs_.empty();
+  };
+  Status status;
+  size_t done_count = 0;
+  while (status.is_ok() && done_count < batch.entries.size() && std::chrono::steady_clock::now() < deadline &&
+         (done_count == 0 || !has_job())) {
+    std::optional<RecheckedRequest>& request = batch.entries[done_count].request;
+    status = request ? recheck_request(*request) : Status();
+    done_count += size_t(status.is_ok());
+    // The request is now marked as unchecked, so the cursor passes it.
+    if (status.is_ok() && request && !request->stored.recheck().error_message().empty()) {
+      status = Error{ErrorCode::kUnavailable, request->stored.recheck().error_message()};
+    }
+  }
+  TWINFER_RETURN_IF_ERROR(schedule_.finish_batch(batch, done_count));
+  TWINFER_RETURN_IF_ERROR(status);
+  return true;
+}
+
+Status ReportRechecker::recheck_request(RecheckedRequest& request) {
+  TWINFER_RETURN_IF_ERROR(open_client());
+  const wire::RecheckState::Alert previous_alert = request.stored.recheck().alert();
+  // The alert precedes the note, so that a crash loses neither.
+  const auto prepare_note = [&](const wire::RecheckState& state) -> Status {
+    TWINFER_RETURN_IF_ERROR(store_recheck_state(database_, request, state, /*withdraws_report=*/true));
+    const ReportDestination& destination = *config_.report_destination;
+    access_log_.record_event({"dicom", destination.ae_title, destination.address.host},
+                             {"retract_report", {request.id}});
+    return {};
+  };
+  const Result<wire::RecheckState> result = recheck_report(*client_, request, prepare_note);
+  wire::RecheckState state = result.is_ok() ? *result : request.stored.recheck();
+  if (!result.is_ok()) {
+    const std::scoped_lock lock(mutex_);
+    if (is_client_cancelled_) {
+      return Error{ErrorCode::kUnavailable, "a report needed the association"};
+    }
+    state.set_error_message(result.get_error().message);
+  }
+  outcomes_.count_outcome(get_recheck_outcome_name(state));
+  if (state.alert() != wire::RecheckState::ALERT_NONE && state.alert() != previous_alert) {
+    spdlog::error("the report of request {} needs an administrator in the PACS: {}", request.id.to_hex(),
+                  state.alert_detail());
+  }
+  return store_recheck_state(database_, request, std::move(state));
+}
+
+Status ReportRechecker::open_client() {
+  // With [dicom.query], only a rejection note needs the association for storage.
+  const bool has_query_peer = config_.report_destination->query_peer.has_value();
+  std::unique_lock lock(mutex_);
+  if (client_ && !is_client_cancelled_ && (has_query_peer || client_->is_open())) {
+    return {};
+  }
+  lock.unlock();
+  close_client();
+  lock.lock();
+  changed_.wait_for(lock, kCancellationTimeout, [this] { return is_stopping_ || opening_report_count_ == 0; });
+  if (is_stopping_ || opening_report_count_ > 0) {
+    return Error{ErrorCode::kUnavailable, "a report is waiting for an association with the PACS"};
+  }
+  client_.emplace(config_, tls_layers_);
+  lock.unlock();
+  return has_query_peer ? Status() : client_->open_association();
+}
+
+void ReportRechecker::close_client() {
+  std::unique_lock lock(mutex_);
+  if (client_ && !is_client_cancelled_) {
+    lock.unlock();
+    client_->release_association();
+    lock.lock();
+  }
+  client_.reset();
+  is_client_cancelled_ = false;
+  changed_.notify_all();
+}
+
+}  // namespace twinfer::gateway

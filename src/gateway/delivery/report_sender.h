@@ -1,0 +1,88 @@
+// Stores each ended request's report in the PACS. The spool's ReportQueue orders the reports and keeps each one's retry
+// delay. A report may arrive twice, always with the same SOP instance UID.
+//
+// Each attempt first queries the PACS, and stores nothing unless the study has the image and is under the image's
+// patient only. See journal/pacs-query.md.
+//
+// Each worker thread has at most one association. One association serves while it keeps up. Another is opened whenever
+// all have been busy for a moment, so a report that the PACS does not answer delays no other. No report waits for a
+// further association, since the PACS may allow only one. See journal/report-delivery.md.
+#pragma once
+
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+
+#include <condition_variable>
+#include <list>
+#include <thread>
+
+#include "gateway/core/access_log.h"
+#include "gateway/core/outcome_counter.h"
+#include "gateway/delivery/pacs_query.h"
+#include "gateway/spool/report_queue.h"
+
+namespace twinfer::gateway {
+
+class ReportSender {
+ public:
+  // Starts the workers. `config` has a report destination. The references outlive this object.
+  ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener,
+               ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics);
+  ~ReportSender();
+
+ private:
+  // The kinds of report that one worker holds, or that its current claim may return.
+  struct Occupancy {
+    bool is_busy = false;
+    ReportFilter filter;
+  };
+  struct Worker {
+    Worker(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener)
+        : association(config, tls_layers, opener) {}
+
+    PacsClient association;
+    Occupancy occupancy;  // Guarded by `mutex_`.
+    std::jthread thread;
+  };
+
+  void run_worker(Worker& worker);
+  bool may_release_association() const;  // Requires `mutex_`.
+  void try_release_association(Worker& worker);
+  // Blocks until a report needs another association, and opens it. Returns the report if the worker has kept it.
+  std::optional<LeasedReport> open_association_on_demand(Worker& worker);
+  // Returns nothing if the association is no longer needed.
+  std::optional<LeasedReport> claim_next_report(Worker& worker);
+  std::optional<LeasedReport> claim_report(Worker& worker, Duration timeout);
+  Status deliver_report(PacsClient& association, const LeasedReport& report);
+  Status defer_report(const LeasedReport& report, const ImageVerdict& verdict);
+  // `study` is the PACS's match for the report's study, or null if the report skips the query.
+  Status deliver_overlay(PacsClient& association, LeasedReport report, DcmDataset* study);
+  void monitor_overdue_reports();
+  void sleep_until_stopped(Duration timeout);
+
+  const size_t max_association_count_;
+  const bool sends_overlays_;
+  const Duration unverified_alert_delay_;
+  ReportQueue& queue_;
+  const AccessLog& access_log_;
+  const Caller pacs_;
+  prometheus::Family<prometheus::Histogram>& report_seconds_;
+  OutcomeCounter attempts_;
+  OutcomeCounter overlays_;
+  prometheus::Gauge& overdue_report_count_;
+  std::stop_source stop_source_;
+
+  std::mutex opening_mutex_;  // Held by the one worker that may open an association next.
+  Duration outage_delay_{};   // Guarded by `opening_mutex_`.
+
+  std::mutex mutex_;
+  std::condition_variable_any association_closed_;
+  size_t open_association_count_ = 0;
+  size_t idle_association_count_ = 0;
+  size_t releasing_association_count_ = 0;
+  TimePoint growth_time_;  // Before it, no further association is opened.
+  std::list<Worker> workers_;
+  std::jthread monitor_thread_;
+};
+
+}  // namespace twinfer::gateway

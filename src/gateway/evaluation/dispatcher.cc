@@ -1,0 +1,254 @@
+#include "gateway/evaluation/dispatcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "gateway/core/input_codec.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 250ms;
+// The deadline of one submission to the client, within which the client retries on other pairs by itself.
+constexpr Duration kMaxSubmissionDeadline = 30s;
+// A request without a result keeps its slot for this long, which bounds the rate of retries.
+constexpr Duration kMeanRetryDelay = 500ms;
+// After this time without a ready pair, a gateway leaves its running requests to the others.
+constexpr Duration kIsolationTimeout = 2s;
+// After an outage of the database, the other gateways have this time to renew their leases.
+constexpr Duration kTakeoverDelay = 2s;
+// Bounds the space that one transaction needs in the write-ahead log, to which it writes the erased inputs.
+constexpr ptrdiff_t kMaxOutcomeCountPerExchange = 128;
+// For this time, only the other gateways claim a request that got no result. They may reach other pairs.
+constexpr Duration kReclaimDelay = 1s;
+// After this many invalid requests in a row, the servers are taken to refuse the version.
+constexpr uint32_t kMaxInvalidCount = 10;
+constexpr ByPriority<admission::Priority> kClientPriorities = {admission::Priority::kUrgent, admission::Priority::kLive,
+                                                               admission::Priority::kBackfill};
+// A server chooses these texts.
+constexpr size_t kMaxStoredErrorBytes = 240;
+
+// Reads no logit, and only the spool gets what it returns.
+wire::EvaluationHistory create_history(const client::Response& response, TimePoint acceptance_time, Duration age) {
+  const auto get_offset_us = [&](TimePoint time) { return int64_t(to_microseconds(time - acceptance_time)); };
+  wire::EvaluationHistory history;
+  history.set_dispatch_us(int64_t(to_microseconds(age)));
+  history.set_attempt_count(response.attempt_count);
+  if (!response.result.is_ok()) {
+    history.set_last_error_message(response.result.get_error().message.substr(0, kMaxStoredErrorBytes));
+  }
+  for (const client::AttemptSummary& summary : response.attempts) {
+    wire::EvaluationHistory::Attempt& attempt = *history.add_attempts();
+    attempt.set_pair_id(summary.pair_id);
+    attempt.set_start_us(get_offset_us(summary.start_time));
+    attempt.set_end_us(get_offset_us(summary.end_time));
+    if (summary.acceptance_time) {
+      attempt.set_acceptance_us(get_offset_us(*summary.acceptance_time));
+    }
+    if (!summary.status.is_ok()) {
+      attempt.set_error_message(summary.status.get_error().message.substr(0, kMaxStoredErrorBytes));
+    }
+  }
+  return history;
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(EventLoop& loop, Executor& disk_executor, RandomSource& random, client::Client& client,
+                       std::shared_ptr<Spool> spool, AssignmentCallback on_assignment)
+    : loop_(loop),
+      disk_executor_(disk_executor),
+      random_(random),
+      client_(client),
+      spool_(std::move(spool)),
+      on_assignment_(std::move(on_assignment)) {
+  poll_spool();
+}
+
+void Dispatcher::notify_acceptance(Priority priority) {
+  ++uncounted_acceptances_[size_t(priority)];
+  request_exchange();
+}
+
+bool Dispatcher::is_drained() const {
+  return slots_.is_empty() && unsaved_outcomes_.empty() && !is_exchanging_ && !is_exchange_due_;
+}
+
+size_t Dispatcher::get_pending_count(Priority priority) const {
+  return pending_counts_[size_t(priority)] + uncounted_acceptances_[size_t(priority)];
+}
+
+void Dispatcher::poll_spool() {
+  isolation_duration_ = client_.get_pair_pool().has_ready_pair() ? Duration() : isolation_duration_ + kPollInterval;
+  withdraw_requests();
+  request_exchange();
+  loop_.post_after(kPollInterval, lifetime_.bind_callback([this] { poll_spool(); }));
+}
+
+void Dispatcher::withdraw_requests() {
+  const client::PairPool& pool = client_.get_pair_pool();
+  const bool is_isolated = spool_->is_shared() && !pool.has_ready_pair() && isolation_duration_ >= kIsolationTimeout;
+  for (auto& [id, request] : running_requests_) {
+    if (!request.is_withdrawn && (is_isolated || request.is_raised)) {
+      request.is_withdrawn = client_.withdraw_request(
+          id, is_isolated ? pool.describe_unavailability()
+                          : Error{ErrorCode::kUnavailable, "a resend has raised the request's priority"});
+    }
+  }
+}
+
+void Dispatcher::request_exchange() {
+  is_exchange_due_ = is_exchanging_;
+  if (is_exchanging_) {
+    return;
+  }
+  is_exchanging_ = true;
+  const ptrdiff_t outcome_count = std::min(std::ssize(unsaved_outcomes_), kMaxOutcomeCountPerExchange);
+  is_exchange_due_ = outcome_count < std::ssize(unsaved_outcomes_);
+  WorkReport report = {
+      .outcomes = {unsaved_outcomes_.begin(), unsaved_outcomes_.begin() + outcome_count},
+      .released_leases = std::exchange(released_leases_, {}),
+      .is_draining = is_draining_,
+      .defers_takeover = spool_->is_shared() && loop_.get_time() - kTakeoverDelay < spool_recovery_time_,
+      .skipped_ids = recently_released_ids_,
+      .event_count = event_count_,
+      .priority_raise_count = priority_raise_count_};
+  for (const auto& [id, request] : running_requests_) {
+    report.running_requests.emplace_back(id, request.priority);
+  }
+  // A gateway that reaches no pair leaves the requests to the others.
+  if (const client::PairPool& pool = client_.get_pair_pool(); pool.has_ready_pair()) {
+    slots_.set_pair_count(std::clamp<size_t>(pool.get_fleet_size(), 1, kMaxPairCount));
+    report.slots = slots_;
+  } else {
+    report.failure_causes[""] = pool.describe_unavailability().message;
+  }
+  for (const auto& [version_id, failure] : failures_) {
+    report.failure_causes[version_id] = failure.cause;
+  }
+  run_in_background(
+      disk_executor_, 0, loop_, [spool = spool_, report = std::move(report)] { return spool->exchange_work(report); },
+      lifetime_.bind_callback(
+          [this, outcome_count, acceptances = uncounted_acceptances_](const Result<WorkAssignment>& assignment) {
+            is_exchanging_ = false;
+            if (!assignment.is_ok()) {  // The next poll retries.
+              is_exchange_due_ = false;
+              spool_recovery_time_ = TimePoint::max();
+              return;
+            }
+            spool_recovery_time_ = std::min(spool_recovery_time_, loop_.get_time());
+            unsaved_outcomes_.erase(unsaved_outcomes_.begin(), unsaved_outcomes_.begin() + outcome_count);
+            std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
+            handle_assignment(*assignment);
+          }));
+}
+
+void Dispatcher::handle_assignment(const WorkAssignment& assignment) {
+  pending_counts_ = assignment.pending_counts;
+  client_.set_pending_versions(assignment.pending_versions);
+  if (!std::exchange(event_count_, assignment.event_count)) {
+    spdlog::info("resuming {} pending requests from the spool",
+                 std::accumulate(pending_counts_.begin(), pending_counts_.end(), size_t{0}));
+  }
+  for (const RequestRecord& record : assignment.stored_records) {
+    if (record.state == RequestState::kFailed) {
+      spdlog::warn("request {} failed: {}", record.id.to_hex(), record.error.message);
+    }
+  }
+  priority_raise_count_ = assignment.priority_raise_count;
+  for (const RequestId& id : assignment.raised_ids) {
+    if (const auto running = running_requests_.find(id); running != running_requests_.end()) {
+      running->second.is_raised = true;
+    }
+  }
+  if (!assignment.raised_ids.empty()) {
+    withdraw_requests();
+  }
+  for (const LeasedRequest& request : assignment.requests) {
+    slots_.occupy_slot(request.queue);
+  }
+  for (const LeasedRequest& request : assignment.requests) {
+    submit_request(request);
+  }
+  on_assignment_(assignment);
+  if (is_exchange_due_ || assignment.has_more) {
+    request_exchange();
+  }
+}
+
+void Dispatcher::submit_request(const LeasedRequest& request) {
+  Result<RingArray> input = decode_input(request.record, model::view_as_bytes(request.encoded_input));
+  if (!input.is_ok()) {
+    finish_request(request.queue, request.lease, input.get_error());
+    return;
+  }
+  running_requests_[request.record.id] = {request.queue.get_priority()};
+  client_.submit_request(
+      {.version = request.record.version,
+       .input = *std::move(input),
+       .deadline = std::clamp<Duration>(request.remaining_time, 100ms, kMaxSubmissionDeadline),
+       .priority = kClientPriorities[size_t(request.record.priority)],
+       .age = request.record.timeout - request.remaining_time,
+       .id = request.record.id,
+       .final_deadline = request.remaining_time},
+      lifetime_.bind_callback([this, lease = request.lease, queue = request.queue, age = request.age,
+                               acceptance_time = loop_.get_time() - request.age](const client::Response& response) {
+        handle_response(lease, queue, response, create_history(response, acceptance_time, age));
+      }));
+}
+
+// A pair that does not know the version may be stale, so its answer is not final.
+void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response,
+                                 wire::EvaluationHistory history) {
+  if (const auto running = running_requests_.extract(response.request_id);
+      !response.result.is_ok() && running && running.mapped().is_withdrawn) {
+    release_request(queue, {lease, std::move(history)});
+    return;
+  }
+  if (response.result.is_ok()) {
+    failures_.erase(queue.version_id);
+    slots_.set_failing(queue.version_id, false);
+    finish_request(queue, lease, response.result->logits_fixed_point, std::move(history));
+    return;
+  }
+  const Error& error = response.result.get_error();
+  VersionFailure& failure = failures_[queue.version_id];
+  const bool is_invalid = error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
+  failure = {error.message, is_invalid ? failure.invalid_count + 1 : 0};
+  const bool is_final = response.is_version_deleted || failure.invalid_count >= kMaxInvalidCount;
+  slots_.set_failing(queue.version_id, !is_final);
+  if (is_final) {
+    finish_request(queue, lease, error, std::move(history));
+    return;
+  }
+  loop_.post_after(from_seconds(to_seconds(kMeanRetryDelay) * (0.5 + random_.generate_fraction())),
+                   lifetime_.bind_callback([this, lease, queue, history = std::move(history)] {
+                     skip_request_briefly(lease->id);
+                     release_request(queue, {lease, history});
+                   }));
+}
+
+void Dispatcher::skip_request_briefly(const std::string& id) {
+  if (spool_->is_shared()) {
+    recently_released_ids_.insert(id);
+    loop_.post_after(kReclaimDelay, lifetime_.bind_callback([this, id] { recently_released_ids_.erase(id); }));
+  }
+}
+
+void Dispatcher::release_request(const QueueKey& queue, ReleasedLease released) {
+  slots_.release_slot(queue);
+  released_leases_.push_back(std::move(released));
+  request_exchange();
+}
+
+void Dispatcher::finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result,
+                                wire::EvaluationHistory history) {
+  slots_.release_slot(queue);
+  unsaved_outcomes_.push_back({lease->id, std::move(result), lease, std::move(history)});
+  request_exchange();
+}
+
+}  // namespace twinfer::gateway

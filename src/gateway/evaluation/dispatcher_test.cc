@@ -1,0 +1,303 @@
+#include "gateway/evaluation/dispatcher.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/error_matcher.h"
+#include "base/testing/simulated_event_loop.h"
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+class DispatcherTest : public testing::SpoolFixture {
+ protected:
+  DispatcherTest() {
+    options_.sqlite_clock = [this] {
+      return std::chrono::floor<std::chrono::microseconds>(loop_.get_time().time_since_epoch());
+    };
+    restart_gateway();
+    maintain_spool();
+  }
+
+  void maintain_spool() {
+    std::ignore = spool_->run_maintenance();
+    loop_.post_after(1s, [this] { maintain_spool(); });
+  }
+
+  void restart_gateway() {
+    dispatcher_.reset();
+    loop_.run_for(10ms);  // The last exchange releases the spool.
+    reopen_spool();
+    client_ = *client::Client::create(loop_, *network_, random_, verifier_, {pair_.get_entry()});
+    dispatcher_ = std::make_unique<Dispatcher>(
+        loop_, disk_executor_, random_, *client_, spool_,
+        [this](const WorkAssignment& assignment) { check_outcomes(assignment.stored_records); });
+  }
+
+  void check_outcomes(const std::vector<RequestRecord>& records) {
+    for (const RequestRecord& record : records) {
+      EXPECT_EQ(std::ranges::count(outcomes_, record.id, &RequestRecord::id), 0);
+      EXPECT_EQ(spool_->read_request(record.id)->state, record.state);
+      if (record.state == RequestState::kSucceeded) {
+        EXPECT_EQ(record.logits_fixed_point, compute_reference(record));
+      }
+      outcomes_.push_back(record);
+    }
+  }
+
+  void submit_requests(size_t count, const RequestOptions& options) {
+    for (size_t index = 0; index < count; ++index) {
+      dispatcher_->notify_acceptance(add_request(options).priority);
+    }
+  }
+  void submit_requests(size_t count, Priority priority = Priority::kLive) {
+    submit_requests(count, {.priority = priority});
+  }
+
+  // Adds a request, which must end within two service times. Returns how many others ended before it.
+  size_t find_position(const RequestOptions& options) {
+    const size_t ended_count = outcomes_.size();
+    const RequestId id = add_request(options).id;
+    dispatcher_->notify_acceptance(options.priority);
+    const auto find_outcome = [&] { return std::ranges::find(outcomes_, id, &RequestRecord::id); };
+    EXPECT_TRUE(loop_.run_until([&] { return find_outcome() != outcomes_.end(); }, 2 * pair_.service_time + 300ms));
+    return find_outcome() - outcomes_.begin() - ended_count;
+  }
+
+  void refuse_attempts(ErrorCode code, uint32_t retry_delay_ms) {
+    wire::AttemptRefused& refusal = pair_.refusal.emplace();
+    refusal.mutable_error()->set_code(static_cast<uint32_t>(code));
+    refusal.mutable_error()->set_message("injected refusal");
+    refusal.set_retry_delay_ms(retry_delay_ms);
+  }
+
+  size_t count_outcomes(RequestState state) const {
+    return std::ranges::count(outcomes_, state, &RequestRecord::state);
+  }
+
+  twinfer::testing::SimulatedEventLoop loop_;
+  twinfer::testing::SimulatedExecutor disk_executor_{loop_, 1ms};
+  transport::testing::SimulatedInternet internet_{loop_};
+  std::unique_ptr<transport::Network> network_ =
+      internet_.create_network("gateway", {identity::Role::kHospital, "hospital", "gateway"});
+  client::testing::FakePair pair_{loop_, internet_, 0, models_};
+  identity::testing::FakeSignatureVerifier verifier_;
+  std::unique_ptr<client::Client> client_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+  std::vector<RequestRecord> outcomes_;
+};
+
+TEST_F(DispatcherTest, LiveScanDoesNotWaitForBackfill) {
+  submit_requests(100, Priority::kBackfill);
+  loop_.run_for(500ms);
+  submit_requests(1);
+  loop_.run_for(pair_.service_time + 200ms);
+  EXPECT_EQ(std::ranges::count(outcomes_, Priority::kLive, &RequestRecord::priority), 1);
+  EXPECT_LE(outcomes_.size(), 17);
+  loop_.run_for(10s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 101);
+  EXPECT_EQ(
+      std::ranges::count(pair_.attempts, true, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
+      100);
+}
+
+TEST_F(DispatcherTest, RequestsOutlastAnOutage) {
+  refuse_attempts(ErrorCode::kResourceExhausted, 500);
+  submit_requests(50);
+  loop_.run_for(120s);
+  EXPECT_TRUE(outcomes_.empty());
+  pair_.refusal.reset();
+  loop_.run_for(10s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 50);
+}
+
+TEST_F(DispatcherTest, RunningAndQueuedRequestsFailAtTheirTimeout) {
+  refuse_attempts(ErrorCode::kUnavailable, 500);
+  request_timeout_ = 20s;
+  submit_requests(40);
+  request_timeout_ = 5s;
+  submit_requests(1);
+  loop_.run_for(6s);
+  ASSERT_EQ(count_outcomes(RequestState::kFailed), 1);
+  EXPECT_THAT(outcomes_.back().error.message, HasSubstr("no result within 5 s"));
+  loop_.run_for(16s);
+  ASSERT_EQ(count_outcomes(RequestState::kFailed), 41);
+  EXPECT_THAT(outcomes_.back().error.message, HasSubstr("injected refusal"));
+  EXPECT_EQ(dispatcher_->get_pending_count(Priority::kLive), 0);
+}
+
+TEST_F(DispatcherTest, VersionThatAStalePairDoesNotKnowIsRetried) {
+  refuse_attempts(ErrorCode::kNotFound, 0);
+  submit_requests(5);
+  loop_.run_for(120s);
+  EXPECT_TRUE(outcomes_.empty());
+  pair_.refusal.reset();
+  loop_.run_for(5s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 5);
+}
+
+TEST_F(DispatcherTest, RequestThatServersKeepFindingInvalidFailsBeforeTheTimeout) {
+  refuse_attempts(ErrorCode::kInvalidArgument, 0);
+  submit_requests(1);
+  loop_.run_for(15s);
+  ASSERT_EQ(count_outcomes(RequestState::kFailed), 1);
+  EXPECT_EQ(outcomes_.back().error.code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(DispatcherTest, UrgentScanAnotherSenderAndAnotherVersionPassABacklog) {
+  submit_requests(400);
+  loop_.run_for(500ms);
+  EXPECT_LT(find_position({.priority = Priority::kUrgent}), 50);
+  EXPECT_LT(find_position({.sender = "another sender"}), 50);
+  EXPECT_LT(find_position({.model_index = 1}), 50);
+}
+
+TEST_F(DispatcherTest, UrgentResendRaisesABackfillScanThatWaitsForSpareCapacity) {
+  pair_.background_scan_count = 2000;
+  loop_.run_for(1s);
+  RequestOptions options = {.priority = Priority::kBackfill, .identity = {"key"}, .input_seed = 1};
+  refuse_attempts(ErrorCode::kResourceExhausted, 500);
+  submit_requests(1, options);
+  loop_.run_for(10s);
+  pair_.refusal.reset();
+  options.priority = Priority::kUrgent;
+  add_request(options);
+  loop_.run_for(pair_.service_time + 500ms);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 1);
+  EXPECT_EQ(
+      std::ranges::count(pair_.attempts, false, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
+      1);
+}
+
+TEST_F(DispatcherTest, RaisedRequestGetsTheTimeoutOfItsResend) {
+  refuse_attempts(ErrorCode::kUnavailable, 500);
+  submit_requests(1, {.priority = Priority::kBackfill, .identity = {"key"}, .input_seed = 1});
+  loop_.run_for(10s);
+  request_timeout_ = 5s;
+  add_request({.priority = Priority::kUrgent, .identity = {"key"}, .input_seed = 1});
+  loop_.run_for(4s);
+  EXPECT_TRUE(outcomes_.empty());
+  loop_.run_for(3s);
+  ASSERT_EQ(count_outcomes(RequestState::kFailed), 1);
+  EXPECT_THAT(outcomes_.back().error.message, HasSubstr("no result within 5 s"));
+}
+
+TEST_F(DispatcherTest, GatewayThatReachesNoPairReturnsItsRunningRequestsToASharedSpool) {
+  submit_requests(3);
+  loop_.run_for(500ms);
+  internet_.set_isolated("gateway", true);
+  loop_.run_for(8s);
+  EXPECT_EQ(claim_requests().size(), spool_->is_shared() ? 3 : 0);
+}
+
+TEST_F(DispatcherTest, PausedGatewayKeepsItsAttemptsWithASharedSpool) {
+  pair_.service_time = 5s;
+  submit_requests(3);
+  for (const Duration run_duration : {490ms, 240ms}) {
+    loop_.run_for(run_duration);
+    loop_.pause_for(2100ms);
+  }
+  loop_.run_for(10s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 3);
+  EXPECT_EQ(pair_.attempts.size(), 3);
+}
+
+TEST_F(DispatcherTest, RequestWithoutAResultIsOfferedToTheOtherGatewaysOfASharedSpool) {
+  refuse_attempts(ErrorCode::kNotFound, 0);
+  submit_requests(1);
+  size_t claim_count = 0;
+  for (int poll_index = 0; poll_index < 10; ++poll_index) {
+    loop_.run_for(500ms);
+    claim_count += claim_requests().size();
+  }
+  EXPECT_EQ(claim_count > 0, spool_->is_shared());
+}
+
+TEST_F(DispatcherTest, NewScansPassTheirSendersBacklogAfterACut) {
+  internet_.set_isolated("gateway", true);
+  submit_requests(400);
+  loop_.run_for(120s);
+  internet_.set_isolated("gateway", false);
+  ASSERT_TRUE(loop_.run_until([&] { return !outcomes_.empty(); }, 30s));
+  for (int index = 0; index < 10; ++index) {
+    find_position({});
+    ASSERT_GT(dispatcher_->get_pending_count(Priority::kLive), 100);
+  }
+  loop_.run_for(20s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 410);
+}
+
+TEST_F(DispatcherTest, LateScansWithoutSpareCapacityLeaveSlotsForAStudy) {
+  refuse_attempts(ErrorCode::kResourceExhausted, 500);
+  pair_.is_ready = false;
+  loop_.run_for(1s);
+  submit_requests(100);
+  loop_.run_for(60s);
+  // A backlog of 2 s is above the spare capacity, and lets a live scan meet the target.
+  pair_.background_scan_count = 2000;
+  pair_.is_ready = true;
+  loop_.run_for(5s);
+  submit_requests(3);
+  loop_.run_for(100ms);
+  EXPECT_EQ(
+      std::ranges::count(pair_.attempts, false, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
+      3);
+}
+
+TEST_F(DispatcherTest, BacklogThatIsFarFromItsTimeoutHoldsNoNewScan) {
+  request_timeout_ = 1h;
+  pair_.is_ready = false;
+  loop_.run_for(1s);
+  submit_requests(20);
+  loop_.run_for(300s);
+  pair_.background_scan_count = 2000;  // No spare capacity.
+  pair_.is_ready = true;
+  loop_.run_for(5s);
+  submit_requests(3);
+  loop_.run_for(100ms);
+  EXPECT_EQ(
+      std::ranges::count(pair_.attempts, false, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
+      3);
+}
+
+TEST_F(DispatcherTest, RestartsAtRandomTimesLoseNoRequest) {
+  for (int round = 0; round < 30; ++round) {
+    submit_requests(3, round % 2 == 0 ? Priority::kLive : Priority::kBackfill);
+    loop_.run_for(from_seconds(1.5 * random_.generate_fraction()));
+    restart_gateway();
+  }
+  loop_.run_for(20s);
+  const std::vector<RequestRecord> records = *spool_->list_recent(100);
+  ASSERT_EQ(records.size(), 90);
+  for (const RequestRecord& record : records) {
+    EXPECT_EQ(record.logits_fixed_point, compute_reference(record));
+  }
+}
+
+TEST_F(DispatcherTest, UnsavedOutcomeIsNotReported) {
+  submit_requests(1);
+  loop_.run_for(500ms);
+  std::filesystem::rename(directory_ / "spool.sqlite", directory_ / "moved");
+  loop_.run_for(5s);
+  EXPECT_TRUE(outcomes_.empty());
+  EXPECT_THAT(spool_->get_database().get_health(), IsError(ErrorCode::kIoFailure, "moved or deleted"));
+  std::filesystem::rename(directory_ / "moved", directory_ / "spool.sqlite");
+  loop_.run_for(3s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 1);
+}
+
+TEST_F(DispatcherTest, DrainFinishesLiveScansAndKeepsQueuedBackfill) {
+  submit_requests(30, Priority::kBackfill);
+  submit_requests(50);
+  loop_.run_for(500ms);
+  dispatcher_->start_draining();
+  ASSERT_TRUE(loop_.run_until([&] { return dispatcher_->is_drained(); }, 10s));
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 66);
+  EXPECT_EQ(dispatcher_->get_pending_count(Priority::kBackfill), 14);
+}
+
+}  // namespace
+}  // namespace twinfer::gateway

@@ -1,0 +1,48 @@
+// What the report and the overlay of one request have in common: the patient, the study, the equipment and the UIDs.
+#pragma once
+
+#include <dcmtk/dcmdata/dcitem.h>
+
+#include "gateway/core/request.h"
+#include "imaging/dicom_attributes.h"
+
+namespace twinfer::gateway {
+
+// A report needs these UIDs to find its study.
+Status check_uids(const imaging::DicomAttributes& attributes);
+
+// What the spool keeps of an image's attributes until its report is delivered.
+std::string encode_delivery_context(const imaging::DicomAttributes& source);
+// Whether a release before 0.2.1 has stored it.
+bool is_former_delivery_context(std::string_view delivery_context);
+Result<imaging::DicomAttributes> decode_delivery_context(std::string_view delivery_context);
+
+struct ReportSubject {
+  imaging::DicomAttributes source;
+  std::string identity;  // What the new UIDs depend on. See build_report().
+};
+
+Result<ReportSubject> parse_subject(const RequestRecord& record, std::string_view delivery_context);
+
+// The form 2.25.<UUID>, with a version 8 UUID from a digest.
+std::string derive_uid(std::string_view purpose, const std::string& identity);
+
+// An instance that a gateway stores in the study of an image.
+struct ResultInstance {
+  std::string sop_class_uid;
+  std::string series_instance_uid;
+  std::string sop_instance_uid;
+};
+
+// For a ReportSubject's `identity`.
+ResultInstance derive_report_instance(const std::string& identity);
+ResultInstance derive_overlay_instance(const std::string& identity);
+
+Status put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values);
+
+// The patient's and the study's attributes in the source's character set, the content's time, and the manufacturer.
+Status write_study_header(const imaging::DicomAttributes& source, WallTime content_time, DcmItem& dataset);
+// The same, with the request's model as the contributing equipment.
+Status write_instance_header(const RequestRecord& record, const imaging::DicomAttributes& source, DcmItem& dataset);
+
+}  // namespace twinfer::gateway
