@@ -42,6 +42,29 @@ def gather_windows(tensor, window, shape, padding_value):
     return padded[indices[0][:, None, :, None], indices[1][None, :, None, :]]
 
 
+def evaluate_spline(spline, tensor):
+    quotient, fraction_bits = tensor // 2 ** spline["shift"], spline["fraction_bits"]
+    table_size = len(spline["slopes"]) << fraction_bits
+    index = np.where(spline["is_rectifier"] & (quotient < 0), -1 - quotient, quotient)
+    segment, fraction = np.divmod(index % table_size, 2**fraction_bits)
+    slope = np.take(spline["slopes"], segment)
+    table = np.take(spline["intercepts"], segment) + (slope >> fraction_bits) * fraction
+    for bit in range(fraction_bits):
+        table += (slope >> bit & 1) * np.floor(fraction * 2.0 ** (bit - fraction_bits) + 0.5).astype(np.int64)
+    inner = table * ((index >= 0) & (index < table_size)) + spline["is_rectifier"] * np.maximum(quotient, 0)
+    is_above = quotient + spline["is_rectifier"] * table_size >= 2 ** spline["range_bits"]
+    return np.where(is_above, spline["limit"], inner)
+
+
+def evaluate_gather(gather, tensor):
+    offsets = np.array(np.meshgrid(*(axis["offsets"] for axis in gather["axes"]), indexing="ij"))
+    return np.where((offsets < 0).any(0), 0, tensor.ravel()[offsets.clip(0).sum(0)])
+
+
+def evaluate_product(kind, left, right):
+    return left @ right if kind == 2 else (left * right).sum(2, keepdims=True) if kind == 1 else left * right
+
+
 def evaluate_node(node, inputs, parameters):
     shape = get_shape(node)
     if operation := node.get("convolution"):
@@ -61,6 +84,12 @@ def evaluate_node(node, inputs, parameters):
     if operation := node.get("requantize"):
         minimum = operation["minimum"]
         return np.clip(inputs[0] // 2 ** operation["shift"], minimum, minimum + 2 ** operation["activation_bits"])
+    if operation := node.get("spline"):
+        return evaluate_spline(operation, inputs[0])
+    if operation := node.get("gather"):
+        return evaluate_gather(operation, inputs[0]).reshape(shape)
+    if operation := node.get("product"):
+        return evaluate_product(operation["kind"], inputs[0], inputs[-1])
     assert "concatenation" in node
     return np.concatenate(inputs, axis=2)
 

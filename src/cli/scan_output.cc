@@ -16,6 +16,10 @@ std::string format_text_line(const nlohmann::ordered_json& result) {
       line += fmt::format("  {} {:.4f}", score.key(), score.value().get<double>());
       line += result.contains("findings") && result.at("findings").value(score.key(), false) ? " (positive)" : "";
     }
+    for (const auto areas = result.value("mask_areas", nlohmann::ordered_json::object());
+         const auto& area : areas.items()) {
+      line += fmt::format("  {} {:.1f}% of the area", area.key(), 100 * area.value().get<double>());
+    }
   } else if (result.value("is_out_of_range", false)) {
     line += "  out of range: " + result.at("notice").get<std::string>();
   } else {

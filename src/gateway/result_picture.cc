@@ -10,6 +10,7 @@
 #include "gateway/spool/input_codec.h"
 #include "imaging/dicom/dataset.h"
 #include "model/contract.h"
+#include "model/masks.h"
 #include "model/result_policy.h"
 
 namespace twinfer::gateway {
@@ -52,6 +53,31 @@ std::optional<imaging::Colour> add_layer(const model::HeatMap& map, std::vector<
   return layers.emplace_back(std::move(layer)).colour;
 }
 
+// Returns a row for each drawn mask. The masks take the first colours, so their layers depend only on the model.
+std::vector<TextRow> add_mask_layers(std::span<const model::HeatMap> masks, bool has_scores,
+                                     std::vector<imaging::HeatLayer>& layers) {
+  constexpr float kInsideLevel = 0.8F;  // Outside it is as far below 0.5, so that the tint ends between two cells.
+  std::vector<TextRow> rows;
+  for (const model::HeatMap& mask : masks) {
+    if (mask.label == model::kBackgroundLabel || rows.size() == kMaxListedLabelCount) {
+      continue;
+    }
+    const std::optional<imaging::Colour> colour = add_layer(mask, layers);
+    for (size_t index = 0; colour && index < mask.values.size(); ++index) {
+      const int is_inside = int{has_scores} & int{mask.values[index] >= model::kMaskThreshold};
+      layers.back().levels[index] = 1 - kInsideLevel + (2 * kInsideLevel - 1) * static_cast<float>(is_inside);
+    }
+    rows.push_back({mask.label, has_scores ? fmt::format("{:.1f}%", 100 * model::compute_mask_area(mask)) : "no mask",
+                    colour.value_or(kMutedColour)});
+  }
+  if (!rows.empty()) {
+    rows.push_back(
+        create_note("Each percentage is a mask's part of the area that the model has seen. A mask with a "
+                    "coloured label is tinted."));
+  }
+  return rows;
+}
+
 // Depends only on the model. Without thresholds, one label's map is drawn.
 size_t count_possible_layers(const model::Manifest& manifest, const model::Prediction& prediction) {
   const auto scored_count = size_t(std::ranges::count_if(prediction.heat_maps, [&](const model::HeatMap& map) {
@@ -62,9 +88,10 @@ size_t count_possible_layers(const model::Manifest& manifest, const model::Predi
 
 TextRow create_result_heading(const model::Manifest& manifest, std::optional<size_t> positive_count) {
   const bool is_counted = model::has_thresholds(manifest) && manifest.labels.size() <= kMaxRankedLabelCount;
-  return create_heading(!positive_count ? "No score"
-                        : is_counted    ? fmt::format("Positive findings: {}", *positive_count)
-                                        : "Scores");
+  return create_heading(!positive_count           ? "No score"
+                        : is_counted              ? fmt::format("Positive findings: {}", *positive_count)
+                        : manifest.labels.empty() ? "Masks"
+                                                  : "Scores");
 }
 
 TextRow create_result_note(const model::Manifest& manifest, bool is_out_of_range, bool has_layers) {
@@ -112,6 +139,8 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
       model::compute_prediction(manifest, has_scores ? record.logits_fixed_point : zero_logits);
   model::restrict_heat_maps(manifest, prediction.heat_maps);
   auto& [rows, layers] = contents;
+  const std::vector<TextRow> mask_rows = add_mask_layers(prediction.masks, has_scores, layers);
+  const size_t mask_layer_count = layers.size();
   const bool has_thresholds = model::has_thresholds(manifest);
   const size_t positive_count = std::ranges::count(prediction.findings, std::optional(true));
   rows.push_back(create_result_heading(manifest, has_scores ? std::optional(positive_count) : std::nullopt));
@@ -142,12 +171,13 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
     }
   }
   // Invisible layers replace those of negative findings.
-  const size_t max_layer_count = count_possible_layers(manifest, prediction);
+  const size_t max_layer_count = mask_layer_count + count_possible_layers(manifest, prediction);
   while (layers.size() < max_layer_count && add_layer(prediction.heat_maps[0], layers)) {
     std::ranges::fill(layers.back().levels, 0);
   }
   // Counts the invisible layers too, so that the note does not depend on the findings.
-  rows.push_back(create_result_note(manifest, record.is_out_of_range, !layers.empty()));
+  rows.push_back(create_result_note(manifest, record.is_out_of_range, layers.size() > mask_layer_count));
+  rows.insert(manifest.labels.empty() ? rows.end() - 1 : rows.end(), mask_rows.begin(), mask_rows.end());
 }
 
 std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {

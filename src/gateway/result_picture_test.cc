@@ -78,6 +78,32 @@ TEST_P(DrawingWorkTest, IsEqualForEveryResult) {
   }
 }
 
+TEST(MaskOverlayTest, TintsTheMasksWithEqualWorkForEveryResult) {
+  for (const bool has_scores : {false, true}) {
+    RequestRecord record = {.version = std::make_shared<model::ModelVersion>(model::ModelVersion{
+                                .id = ModelVersionId::generate(get_system_random()),
+                                .manifest = model::testing::build_segmentation_model(1, 2, has_scores).manifest}),
+                            .state = RequestState::kSucceeded,
+                            .is_out_of_range = true};
+    const DrawingWork expected = measure_work(record);
+    EXPECT_LT(std::ranges::max(describe_overlay(record).layers[0].levels), 0.5);
+    record.is_out_of_range = false;
+    record.logits_fixed_point.resize(has_scores ? 3 : 0);
+    record.logits_fixed_point.insert(record.logits_fixed_point.end(), {0, -1, -1, -1, 1, -1, 1, -1});
+    EXPECT_EQ(measure_work(record), expected);
+    const OverlayContents contents = describe_overlay(record);
+    ASSERT_EQ(contents.layers.size(), 2);
+    for (size_t cell = 0; cell < 4; ++cell) {
+      EXPECT_EQ(contents.layers[0].levels[cell] > 0.5, cell != 1);
+      EXPECT_LT(contents.layers[1].levels[cell], 0.5);
+    }
+    const auto row = std::ranges::find(contents.rows, "lung", &imaging::TextRow::text);
+    ASSERT_NE(row, contents.rows.end());
+    EXPECT_EQ(row->value, "75.0%");
+    EXPECT_EQ(row->colour, contents.layers[0].colour);
+  }
+}
+
 bool has_row(const RequestRecord& record, std::string_view text_prefix) {
   return std::ranges::any_of(describe_overlay(record).rows,
                              [&](const imaging::TextRow& row) { return row.text.starts_with(text_prefix); });

@@ -70,11 +70,13 @@ std::vector<ContractTerm> describe_contract(const Manifest& manifest) {
   const auto join = [](const auto& values) { return fmt::to_string(fmt::join(values, ",")); };
   std::vector<std::string> activations;
   std::vector<std::string> maps;
+  std::vector<std::string> masks;
   for (const OutputDescription& output : manifest.outputs) {
     if (output.map_labels.empty()) {
       activations.push_back(get_name(kActivationNames, output.activation));
     }
-    maps.insert(maps.end(), output.map_labels.begin(), output.map_labels.end());
+    std::vector<std::string>& labels = output.is_mask ? masks : maps;
+    labels.insert(labels.end(), output.map_labels.begin(), output.map_labels.end());
   }
   std::vector<ContractTerm> terms = describe_preprocessing(manifest);
   terms.insert(terms.end(), {{"modalities", join(manifest.eligibility.modalities)},
@@ -87,6 +89,7 @@ std::vector<ContractTerm> describe_contract(const Manifest& manifest) {
   });
   for (const ContractTerm& term : {ContractTerm{"thresholds", join(thresholds)},
                                    {"heat_maps", join(maps)},
+                                   {"masks", join(masks)},
                                    {"vendor", manifest.vendor},
                                    {"intended_use", manifest.intended_use}}) {
     if (!term.value.empty()) {

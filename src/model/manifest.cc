@@ -8,6 +8,7 @@
 #include <set>
 
 #include "identity/identity.h"
+#include "model/masks.h"
 #include "model/normalization.h"
 
 namespace twinfer::model {
@@ -84,10 +85,11 @@ Status validate_outputs(const Manifest& manifest) {
     const OutputDescription& output = manifest.outputs[index];
     TWINFER_RETURN_IF_ERROR(validate_text("an output's name", output.name));
     const size_t element_count = get_output_shape(manifest, index).get_element_count();
-    if ((output.scales.size() != 1 && output.scales.size() != element_count) ||
+    const size_t scale_count = output.is_mask ? output.map_labels.size() : element_count;
+    if ((output.scales.size() != 1 && output.scales.size() != scale_count) ||
         !std::ranges::all_of(output.scales, [](double scale) { return std::isfinite(scale * 0x1p32); })) {
       return make_error(ErrorCode::kInvalidArgument, "output '{}' needs 1 or {} finite scales", output.name,
-                        element_count);
+                        scale_count);
     }
     if ((!output.map_floors.empty() && output.map_floors.size() != output.map_labels.size()) ||
         !std::ranges::all_of(output.map_floors, [](double floor) { return std::isfinite(floor) && floor >= 0; })) {
@@ -129,8 +131,9 @@ Status validate_label_counts(const Manifest& manifest) {
     follows_map |= !output.map_labels.empty();
     if (!follows_map) {
       score_count += shape.get_element_count();
-    } else if (index == 0 || output.map_labels.size() != shape.channel_count || !output.score_functions.empty() ||
-               !is_valid_range(output.map_region.rows) || !is_valid_range(output.map_region.columns)) {
+    } else if ((index == 0 && !output.is_mask) || output.map_labels.size() != shape.channel_count ||
+               !output.score_functions.empty() || !is_valid_range(output.map_region.rows) ||
+               !is_valid_range(output.map_region.columns)) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "output '{}' must be a heat map after the scores, with {} labels, a region and no score function",
@@ -267,6 +270,7 @@ Status validate_manifest(const Manifest& manifest) {
   TWINFER_RETURN_IF_ERROR(validate_program(manifest.program));
   TWINFER_RETURN_IF_ERROR(validate_input(manifest));
   TWINFER_RETURN_IF_ERROR(validate_outputs(manifest));
+  TWINFER_RETURN_IF_ERROR(validate_masks(manifest));
   TWINFER_RETURN_IF_ERROR(validate_label_counts(manifest));
   return validate_result_description(manifest);
 }
@@ -391,7 +395,8 @@ Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t>
       prediction.logits.insert(prediction.logits.end(), logits.begin(), logits.end());
       prediction.scores.insert(prediction.scores.end(), scores.begin(), scores.end());
     } else {
-      append_heat_maps(output, get_output_shape(manifest, index), scores, prediction.heat_maps);
+      append_heat_maps(output, get_output_shape(manifest, index), scores,
+                       output.is_mask ? prediction.masks : prediction.heat_maps);
     }
   }
   prediction.findings.resize(label_count);

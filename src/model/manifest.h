@@ -67,7 +67,8 @@ struct OutputDescription {
   imaging::ImageRegion map_region;
   // None, or for each heat map the magnitude below which the program does not resolve it.
   std::vector<double> map_floors;
-  // Whether the maps are segmentation masks: results of their own, with a probability for each cell.
+  // Whether the maps are segmentation masks: results of their own, with a probability for each cell. Such outputs
+  // follow the heat maps, and need no scores before them. They may have one scale per channel.
   bool is_mask = false;
 };
 
@@ -157,19 +158,21 @@ struct Prediction {
   std::vector<std::optional<bool>> findings;  // Absent without a threshold.
 
   std::vector<HeatMap> heat_maps;
+  std::vector<HeatMap> masks;  // See masks.h.
 };
 
 // Replaces the logits of `output` in `values` with its scores. For a map, at each position.
 void convert_to_scores(const OutputDescription& output, std::span<double> values);
 
 // Applies the scales, activations, score functions and thresholds. `outputs` is the result of decode_outputs(), or
-// only its first element per label, which gives no heat maps.
+// only its first element per label, which gives no heat maps or masks.
 Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t> outputs);
 
 // The indices of the labels in the order for a reader: positive findings, then probabilities, each by falling score,
 // and then other values, such as an age.
 std::vector<size_t> rank_labels(const Manifest& manifest, const Prediction& prediction);
 
+// Masks count as heat maps.
 inline bool has_heat_maps(const Manifest& manifest) { return !manifest.outputs.back().map_labels.empty(); }
 
 }  // namespace twinfer::model

@@ -62,8 +62,9 @@ Status validate_outputs(const Program& program) {
                                          output.tensor, output.ring_bits));
   }
   const size_t element_count = get_output_element_count(program);
-  return require_that(element_count <= kMaxOutputElementCount, "the outputs have {} elements, above the limit of {}",
-                      element_count, kMaxOutputElementCount);
+  constexpr size_t kLimit = kMaxOutputElementCount + kMaxMaskElementCount;
+  return require_that(element_count <= kLimit, "the outputs have {} elements, above the limit of {}", element_count,
+                      kLimit);
 }
 
 }  // namespace

@@ -1,12 +1,38 @@
 #include "model/result_json.h"
 
+#include <cmath>
+
+#include "model/masks.h"
 #include "model/result_policy.h"
 
 namespace twinfer::model {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json describe_region(const imaging::ImageRegion& region) {
+  return {{"top", region.rows.begin},
+          {"left", region.columns.begin},
+          {"height", region.rows.length},
+          {"width", region.columns.length}};
+}
+
+// Four decimals keep the text short. Rounding down keeps each cell on its side of kMaskThreshold.
+Json describe_mask_rows(const HeatMap& mask) {
+  Json rows = Json::array();
+  std::vector<double> row(mask.width);
+  for (auto values = mask.values.begin(); values != mask.values.end(); values += mask.width) {
+    std::transform(values, values + mask.width, row.begin(),
+                   [](double value) { return std::floor(value * 1e4) / 1e4; });
+    rows.push_back(row);
+  }
+  return rows;
+}
+
+}  // namespace
 
 nlohmann::ordered_json describe_result(const Manifest& manifest, std::span<const int64_t> outputs,
                                        bool is_out_of_range) {
-  using Json = nlohmann::ordered_json;
   if (is_out_of_range) {
     return {{"is_out_of_range", true}, {"notice", describe_out_of_range(manifest)}};
   }
@@ -24,10 +50,7 @@ nlohmann::ordered_json describe_result(const Manifest& manifest, std::span<const
   Json::object_t heat_maps;
   Json::object_t regions;
   for (const HeatMap& map : prediction.heat_maps) {
-    regions.emplace_back(map.label, Json{{"top", map.region.rows.begin},
-                                         {"left", map.region.columns.begin},
-                                         {"height", map.region.rows.length},
-                                         {"width", map.region.columns.length}});
+    regions.emplace_back(map.label, describe_region(map.region));
     Json& rows = heat_maps.emplace_back(map.label, Json::array()).second;
     for (auto row = map.values.begin(); !map.is_empty && row != map.values.end(); row += map.width) {
       rows.push_back(std::vector(row, row + map.width));
@@ -40,10 +63,20 @@ nlohmann::ordered_json describe_result(const Manifest& manifest, std::span<const
   if (!findings.empty()) {
     result["findings"] = std::move(findings);
   }
-  if (outputs.size() > manifest.labels.size()) {
+  const std::span<const int64_t> cells = outputs.subspan(manifest.labels.size());
+  const size_t mask_cell_count = cells.empty() ? 0 : count_mask_elements(manifest);
+  if (cells.size() > mask_cell_count) {
     result["heat_maps"] = std::move(heat_maps);
     result["heat_map_regions"] = std::move(regions);
-    result["heat_maps_fixed_point"] = outputs.subspan(manifest.labels.size());
+    result["heat_maps_fixed_point"] = cells.first(cells.size() - mask_cell_count);
+  }
+  for (const HeatMap& mask : prediction.masks) {
+    result["mask_areas"][mask.label] = compute_mask_area(mask);
+    result["mask_regions"][mask.label] = describe_region(mask.region);
+    result["masks"][mask.label] = describe_mask_rows(mask);
+  }
+  if (mask_cell_count > 0) {
+    result["masks_fixed_point"] = cells.last(mask_cell_count);
   }
   if (const auto labels = list_empty_maps(prediction.heat_maps); !labels.empty()) {
     result["empty_heat_maps"] = labels;

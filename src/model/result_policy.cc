@@ -12,8 +12,8 @@ bool lacks_floor(const Manifest& manifest, const OutputDescription& output) {
   const auto is_source = [&](const OutputDescription& other) {
     return other.map_labels.empty() && other.name + kClassActivationSuffix == output.name;
   };
-  return !output.map_labels.empty() && output.map_floors.empty() && output.activation != OutputActivation::kSoftmax &&
-         std::ranges::none_of(manifest.outputs, is_source);
+  return !output.map_labels.empty() && !output.is_mask && output.map_floors.empty() &&
+         output.activation != OutputActivation::kSoftmax && std::ranges::none_of(manifest.outputs, is_source);
 }
 
 double compute_rms_value(std::span<const HeatMap> maps) {

@@ -51,7 +51,7 @@ OperationCase add_case(const model::Spline& /*operation*/, ModelBuilder& builder
 }
 OperationCase add_case(const model::Gather& /*operation*/, ModelBuilder& builder) {
   const model::Gather gather = model::testing::make_gather(builder.get_shape(0), {15, -1, 0}, {3, 3}, {1, 0});
-  return {.output = builder.add_gather(0, gather, {3, 2, 2}), .is_refused = true};
+  return {builder.add_gather(0, gather, {3, 2, 2})};
 }
 OperationCase add_case(const model::Product& /*operation*/, ModelBuilder& builder) {
   const TensorIndex scales = builder.add_constant({1, 1, 2}, false);

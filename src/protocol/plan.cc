@@ -33,8 +33,7 @@ std::shared_ptr<const Plan> lower_program(model::Program source, Mode mode, cons
 Status check_operations(const model::Program& program) {
   for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
     const model::Operation& operation = program.nodes[index].operation;
-    if (std::holds_alternative<model::Spline>(operation) || std::holds_alternative<model::Gather>(operation) ||
-        std::holds_alternative<model::Product>(operation)) {
+    if (std::holds_alternative<model::Spline>(operation) || std::holds_alternative<model::Product>(operation)) {
       return make_error(ErrorCode::kInvalidArgument, "the servers have no protocol for {}",
                         model::describe_node(program, index));
     }

@@ -36,8 +36,10 @@ Result<client::AttemptResult> parse_outcome(nlohmann::json& request) {
     return client::AttemptResult{.is_out_of_range = true};
   }
   nlohmann::json logits = request["logits_fixed_point"];
-  if (const nlohmann::json& maps = request["heat_maps_fixed_point"]; logits.is_array() && maps.is_array()) {
-    logits.insert(logits.end(), maps.begin(), maps.end());
+  for (const char* key : {"heat_maps_fixed_point", "masks_fixed_point"}) {
+    if (const nlohmann::json& maps = request[key]; logits.is_array() && maps.is_array()) {
+      logits.insert(logits.end(), maps.begin(), maps.end());
+    }
   }
   if (!logits.is_array() || !std::ranges::all_of(logits, &nlohmann::json::is_number_integer)) {
     return make_error(ErrorCode::kUnavailable, "the gateway's request failed: {}", request["error"].dump());

@@ -11,6 +11,7 @@
 #include "imaging/dicom/character_set.h"
 #include "imaging/dicom/dataset.h"
 #include "model/contract.h"
+#include "model/masks.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -118,7 +119,24 @@ void write_context(const model::ModelVersion& version, ContentWriter& writer) {
   writer.add_code(CODE_DCM_ProcedureReported, {"363679005", "SCT", "Imaging procedure"}, RT_hasConceptMod);
 }
 
-// One TID 1501 group per label, with the most important first. Returns the impression, which needs thresholds.
+// `index` distinguishes the groups of one report.
+void open_measurement_group(const std::string& label, size_t index, const ReportSubject& subject,
+                            ContentWriter& writer) {
+  writer.open_container(CODE_DCM_MeasurementGroup);
+  writer.identify_template("1501");
+  writer.add_text(CODE_DCM_TrackingIdentifier, label, RT_hasObsContext);
+  writer.add_context_uid(CODE_DCM_TrackingUniqueIdentifier,
+                         derive_uid(fmt::format("label {}", index), subject.identity));
+  writer.add_text(CODE_DCM_Finding, label);
+}
+
+void close_measurement_group(const ReportSubject& subject, ContentWriter& writer) {
+  writer.add_image({"260753009", "SCT", "Source"}, subject.source);
+  writer.close_container();
+}
+
+// One TID 1501 group per label, with the most important first, and one per mask. Returns the impression, which needs
+// thresholds.
 std::string write_measurements(const RequestRecord& record, const ReportSubject& subject, ContentWriter& writer) {
   const model::Manifest& manifest = record.version->manifest;
   const model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
@@ -127,12 +145,7 @@ std::string write_measurements(const RequestRecord& record, const ReportSubject&
   writer.open_container(CODE_DCM_ImagingMeasurements);
   for (const size_t index : ranking) {
     const std::string& label = manifest.labels[index];
-    writer.open_container(CODE_DCM_MeasurementGroup);
-    writer.identify_template("1501");
-    writer.add_text(CODE_DCM_TrackingIdentifier, label, RT_hasObsContext);
-    writer.add_context_uid(CODE_DCM_TrackingUniqueIdentifier,
-                           derive_uid(fmt::format("label {}", index), subject.identity));
-    writer.add_text(CODE_DCM_Finding, label);
+    open_measurement_group(label, index, subject, writer);
     writer.add_number({"score", kPrivateCodingScheme, "Score"}, prediction.scores[index]);
     if (const std::optional<bool> is_positive = prediction.findings[index]) {
       writer.add_number({"threshold", kPrivateCodingScheme, "Threshold"}, manifest.thresholds[index].value_or(0));
@@ -141,8 +154,12 @@ std::string write_measurements(const RequestRecord& record, const ReportSubject&
                                    : DSRCodedEntryValue("260385009", "SCT", "Negative"));
       positive_labels.insert(positive_labels.end(), *is_positive ? 1 : 0, label);
     }
-    writer.add_image({"260753009", "SCT", "Source"}, subject.source);
-    writer.close_container();
+    close_measurement_group(subject, writer);
+  }
+  for (size_t index = manifest.labels.size(); const model::HeatMap& mask : prediction.masks) {
+    open_measurement_group(mask.label, index++, subject, writer);
+    writer.add_number({"mask-area", kPrivateCodingScheme, "Mask Area Fraction"}, model::compute_mask_area(mask));
+    close_measurement_group(subject, writer);
   }
   writer.close_container();
   if (!positive_labels.empty()) {

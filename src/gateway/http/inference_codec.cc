@@ -101,27 +101,31 @@ Result<std::vector<float>> read_tensor(const model::Manifest& manifest, const Va
   return values;
 }
 
-// By name. Heat maps are one tensor, so they are offered only if all have the same size.
+// By name. Heat maps are one tensor, so they are offered only if all have the same size. The same holds for masks.
 Json describe_outputs(const model::Manifest& manifest) {
   Json outputs;
   const auto add_output = [&](const char* name, const char* datatype, const std::vector<size_t>& shape) {
     outputs[name] = {{"name", name}, {"datatype", datatype}, {"shape", shape}};
   };
-  add_output("logits", "FP32", {1, manifest.labels.size()});
-  add_output("scores", "FP32", {1, manifest.labels.size()});
+  if (!manifest.labels.empty()) {
+    add_output("logits", "FP32", {1, manifest.labels.size()});
+    add_output("scores", "FP32", {1, manifest.labels.size()});
+  }
   if (!manifest.thresholds.empty()) {
     add_output("findings", "BOOL", {1, manifest.labels.size()});
   }
-  std::map<std::pair<size_t, size_t>, size_t> map_counts;
-  for (size_t index = 0; index < manifest.outputs.size(); ++index) {
-    if (const ring::Shape& shape = model::get_output_shape(manifest, index);
-        !manifest.outputs[index].map_labels.empty()) {
-      map_counts[{shape.height, shape.width}] += shape.channel_count;
+  for (const bool is_mask : {false, true}) {
+    std::map<std::pair<size_t, size_t>, size_t> map_counts;
+    for (size_t index = 0; index < manifest.outputs.size(); ++index) {
+      if (const ring::Shape& shape = model::get_output_shape(manifest, index);
+          !manifest.outputs[index].map_labels.empty() && manifest.outputs[index].is_mask == is_mask) {
+        map_counts[{shape.height, shape.width}] += shape.channel_count;
+      }
     }
-  }
-  if (map_counts.size() == 1) {
-    const auto& [size, count] = *map_counts.begin();
-    add_output("heat_maps", "FP32", {1, count, size.first, size.second});
+    if (map_counts.size() == 1) {
+      const auto& [size, count] = *map_counts.begin();
+      add_output(is_mask ? "masks" : "heat_maps", "FP32", {1, count, size.first, size.second});
+    }
   }
   return outputs;
 }
@@ -175,8 +179,8 @@ std::vector<float> get_output_values(const model::Prediction& prediction, std::s
     for (const std::optional<bool>& finding : prediction.findings) {
       values.push_back(finding.value_or(false) ? 1 : 0);
     }
-  } else if (name == "heat_maps") {
-    for (const model::HeatMap& map : prediction.heat_maps) {
+  } else if (name == "heat_maps" || name == "masks") {
+    for (const model::HeatMap& map : name == "masks" ? prediction.masks : prediction.heat_maps) {
       values.insert(values.end(), map.values.begin(), map.values.end());
     }
   } else {

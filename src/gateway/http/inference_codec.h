@@ -10,7 +10,7 @@ namespace twinfer::gateway {
 inline constexpr const char* kJsonLengthHeader = "Inference-Header-Content-Length";
 
 struct RequestedOutput {
-  std::string name;  // "logits", "scores", "findings" or "heat_maps".
+  std::string name;  // "logits", "scores", "findings", "heat_maps" or "masks".
   bool is_binary = false;
 };
 

@@ -214,6 +214,28 @@ CompiledModel build_residual_model(uint64_t seed, uint32_t image_size, uint32_t 
   return set_clips(std::move(builder).build_model("residual", {tensor}), true);
 }
 
+CompiledModel build_segmentation_model(uint64_t seed, uint32_t image_size, bool has_scores) {
+  ModelBuilder builder(seed, {image_size, image_size, 1});
+  const TensorIndex coarse = builder.add_requantize(builder.add_convolution(0, 4, make_window(3, 2, 1)), 8);
+  std::vector<int32_t> nearest = list_indexes(image_size);
+  std::ranges::transform(nearest, nearest.begin(), [](int32_t index) { return index / 2; });
+  const TensorIndex upsampled = builder.add_gather(
+      coarse, make_gather(builder.get_shape(coarse), nearest, nearest, list_indexes(4)), {image_size, image_size, 4});
+  std::vector<TensorIndex> outputs = {
+      builder.add_convolution(builder.add_concatenation({upsampled, 0}), 2, make_window(3, 1, 1))};
+  if (has_scores) {
+    const TensorIndex pooled = builder.add_sum_pool(coarse, make_window(builder.get_shape(coarse).height));
+    outputs.insert(outputs.begin(), builder.add_fully_connected(pooled, 3));
+  }
+  CompiledModel model = std::move(builder).build_model("segmentation", outputs);
+  model.manifest.labels.resize(has_scores ? 3 : 0);
+  OutputDescription& masks = model.manifest.outputs.back();
+  masks.activation = OutputActivation::kSigmoid;
+  masks.map_labels = {"lung", "heart"};
+  masks.is_mask = true;
+  return set_clips(std::move(model), true);
+}
+
 RingArray generate_input(const Program& program, uint64_t seed) {
   std::mt19937_64 generator(seed);
   const auto& input = std::get<Input>(program.nodes[0].operation);

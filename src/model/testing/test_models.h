@@ -66,6 +66,10 @@ CompiledModel build_tiny_model(uint64_t seed);
 CompiledModel build_residual_model(uint64_t seed, uint32_t image_size = 32, uint32_t channel_count = 8,
                                    const std::vector<uint32_t>& block_strides = {1, 2});
 
+// "segmentation": a U-Net with one level, whose output has the masks "lung" and "heart" at the input's resolution. With
+// `has_scores`, 3 logits precede them. Has Clips.
+CompiledModel build_segmentation_model(uint64_t seed, uint32_t image_size = 32, bool has_scores = false);
+
 struct ExtraOperations {
   bool has_splines = false;
   bool has_gathers = false;

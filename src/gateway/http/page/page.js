@@ -178,7 +178,7 @@ function createMisfiledItem(report) {
 function createRequestRow(request) {
   const link = createElement("a", "", request.request_id.slice(0, 8));
   link.href = `v1/requests/${request.request_id}`;
-  const [label, score] = request.scores ? sortScores(request)[0] : [];
+  const [label, score] = (request.scores && sortScores(request)[0]) || [];
   return createElement(
     "tr", "",
     createElement("td", "", new Date(request.accepted_at).toLocaleTimeString()),

@@ -1,0 +1,73 @@
+"""Segmentation masks at the input's resolution, with and without scores, from a pair to the PACS."""
+
+import io
+import json
+
+import highdicom
+import numpy as np
+import pytest
+import tritonclient.http as triton
+from conftest import wait_until
+from gateway_client import Gateway
+from harness.dicom_files import create_image_dataset, encode_dataset, write_dataset
+from mock_pacs import start_reporting_gateway
+from PIL import Image
+from spot_model import draw_spots
+
+SIZE = 224
+LABELS = ["lung", "heart"]
+RESULT_KEYS = ["logits_fixed_point", "scores", "masks", "mask_areas", "mask_regions", "masks_fixed_point"]
+SEED = 1
+
+
+def select_keys(result):
+    return {key: result[key] for key in RESULT_KEYS}
+
+
+def draw_scan():
+    return draw_spots(SIZE, SIZE, (0.3, 0.6), (0.7, 0.2))
+
+
+@pytest.mark.parametrize(("kind", "dealer_count"), [("masks", 0), ("masks_with_scores", 2)])
+def test_cluster_returns_the_reference_masks(run_twinfer, start_cluster, write_model, tmp_path, kind, dealer_count):
+    model, scan = write_model(kind, SEED), tmp_path / "scan.png"
+    Image.fromarray(draw_scan()).save(scan)
+    expected = json.loads(run_twinfer("reference", model, scan, "--json").stdout)
+    masks = np.array([expected["masks"][label] for label in LABELS])
+    assert masks.shape == (2, SIZE, SIZE)
+    assert list(expected["mask_areas"].values()) == list((masks >= 0.5).mean((1, 2)))
+    assert np.array_equal(masks >= 0.5, np.reshape(expected["masks_fixed_point"], (SIZE, SIZE, 2)).T.mT >= 0)
+    assert f"lung {expected['mask_areas']['lung']:.1%} of the area" in run_twinfer("reference", model, scan).stdout
+    with start_cluster(gateways=1, dealers=dealer_count, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        arguments = ["--cluster", cluster.file, "--model", "segmentation", "--json", "--deadline-s", 120]
+        assert select_keys(json.loads(run_twinfer("infer", scan, *arguments).stdout)) == select_keys(expected)
+        gateway = Gateway(cluster)
+        workload = ["--scans", scan, "--rate", 2, "--duration-s", 2, "--verify", model, "--gateway-url", gateway.url]
+        summary = json.loads(run_twinfer("load", *arguments, *workload).stdout)
+        assert summary["succeeded_count"] == summary["submitted_count"] > 0
+        assert summary["mismatch_count"] == 0
+        assert b"masks" not in gateway.send_request("/v1/status").body
+        tensor = np.float32(draw_scan())[None, None] / 255
+        with triton.InferenceServerClient(gateway.address, network_timeout=120) as client:
+            image = triton.InferInput("input", tensor.shape, "FP32").set_data_from_numpy(tensor)
+            result = client.infer("segmentation", [image])
+        assert np.allclose(result.as_numpy("masks"), masks[None], atol=2e-4)
+        assert (result.as_numpy("scores") is None) == (kind == "masks")
+
+
+def test_pacs_gets_the_areas_and_the_tinted_masks(run_twinfer, start_cluster, write_model, tmp_path):
+    model, scan = write_model("masks", SEED), create_image_dataset(draw_scan(), 8, WindowCenter=128, WindowWidth=256)
+    expected = json.loads(run_twinfer("reference", model, write_dataset(scan, tmp_path / "scan"), "--json").stdout)
+    settings = ["default_model=segmentation"]
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model) as gateway:
+        gateway.store_scans([scan])
+        wait_until(lambda: len({item.Modality for item in gateway.pacs.find_reports(scan)}) == 2, 120)
+        instances = {item.Modality == "SR": item for item in gateway.pacs.find_reports(scan)}
+    groups = highdicom.sr.srread(io.BytesIO(encode_dataset(instances[True]))).content.get_image_measurement_groups()
+    assert {group.tracking_identifier: group.get_measurements()[0].value for group in groups} == expected["mask_areas"]
+    picture = Image.fromarray(instances[False].pixel_array[:512, :512]).resize((SIZE, SIZE), Image.Resampling.NEAREST)
+    red, _, blue = np.moveaxis(np.asarray(picture, int), 2, 0)
+    lung, heart = (np.array(expected["masks"][label]) >= 0.5 for label in LABELS)
+    assert 0.01 < (lung | heart).mean() < 0.99
+    assert np.array_equal(red != blue, lung | heart)
