@@ -42,6 +42,7 @@ struct BlockVector {
   BlockVector shift_left() const {
     return {{value.low << kBitCount, value.high << kBitCount}};
   }
+  BlockVector drop_low_word() const { return {{value.low >> 32 | value.high << 32, value.high >> 32}}; }
   BlockVector swap_halves() const { return {{value.high, value.low}}; }
   BlockVector get_choice_masks() const { return {Block{UINT64_MAX, UINT64_MAX}.multiply_by_bit(value.low & 1)}; }
   BlockVector keep_if_equal(BlockVector left, BlockVector right) const {
@@ -107,6 +108,8 @@ struct BlockVector {
   HWY_INLINE BlockVector shift_left() const {
     return {hn::ShiftLeft<kBitCount>(value)};
   }
+  // Shifts the whole block right by 32 bits.
+  HWY_INLINE BlockVector drop_low_word() const { return {hn::ShiftRightBytes<4>(Tag(), value)}; }
   HWY_INLINE BlockVector swap_halves() const { return {hn::Shuffle01(value)}; }
   // Copies bit 0 to all bits.
   HWY_INLINE BlockVector get_choice_masks() const {

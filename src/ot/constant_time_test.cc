@@ -30,7 +30,7 @@ TEST(ConstantTimeTest, OnlyTheOutcomeOfEachCheckDependsOnASecret) {
                                           create_secret_seed(2), publish_message);
     EXPECT_EQ(VALGRIND_COUNT_ERRORS - error_count, 1U);
     VALGRIND_MAKE_MEM_DEFINED(&bases.receiver.matrix_key, sizeof(Block));  // Its seed was in the response.
-    const PadSink sink = [](size_t, const PadBatch&) {};
+    const PadSink sink{[](size_t, const PadBatch&) {}, [](size_t) { return kMaxPadWordCount; }};
     for (const unsigned check_count : {2U, 3U}) {
       bases =
           *run_local_extension(std::move(bases), 1, create_secret_seed(check_count + 1), sink, sink, publish_message);

@@ -122,10 +122,14 @@ CheckSums Extension::encode_group(size_t iteration_index, size_t group_index, co
   Secret<PadBatch> batch;
   const auto store_batch = [&](size_t index) {
     if (first_batch_index + index < batch_count_) {
-      sink(first_batch_index + index, batch.value);
+      sink.store_batch(first_batch_index + index, batch.value);
     }
   };
-  const PadOutput pads{keys.data(), delta_.empty() ? nullptr : delta_.data(), &batch.value, store_batch};
+  const auto get_word_count = [&](size_t index) {
+    return first_batch_index + index < batch_count_ ? sink.get_word_count(first_batch_index + index) : 1;
+  };
+  const PadOutput pads{keys.data(), delta_.empty() ? nullptr : delta_.data(), &batch.value, get_word_count,
+                       store_batch};
   return kernels.encode_rows(rows, &pads);
 }
 

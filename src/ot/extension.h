@@ -32,8 +32,12 @@
 namespace twinfer::ot {
 
 // Stores the OTs of one extension. They are unchecked, and nothing may read them, until the receiver has verified every
-// iteration. Called concurrently, once per batch.
-using PadSink = std::function<void(size_t batch_index, const PadBatch& batch)>;
+// iteration. Both functions are called concurrently, once per batch.
+struct PadSink {
+  std::function<void(size_t batch_index, const PadBatch& batch)> store_batch;
+  // The 32-bit words of each pad, from 1 to kMaxPadWordCount. A pad's first words do not depend on it.
+  std::function<size_t(size_t batch_index)> get_word_count = [](size_t) { return size_t{1}; };
+};
 
 // The segments of each iteration of an extension to `batch_count` batches. There is at least one iteration, and only
 // the last can be shortened. Each refills the whole base.

@@ -31,7 +31,7 @@ void measure_bootstrap(benchmark::State& state, const Parameters& parameters) {
 void measure_extension(benchmark::State& state) {
   constexpr size_t kBatchCount = 124000;
   const std::vector<size_t> segment_counts = get_segment_counts(kParameters, kBatchCount);
-  const PadSink sink = [](size_t, const PadBatch& batch) { benchmark::DoNotOptimize(&batch); };
+  const PadSink sink{[](size_t, const PadBatch& batch) { benchmark::DoNotOptimize(&batch); }};
   std::vector messages(kParameters.max_segment_count, std::vector<uint8_t>(get_segment_message_bytes(kParameters)));
   BasePair bases = create_bases(kParameters);
   while (state.KeepRunning()) {
@@ -68,7 +68,8 @@ void measure_kernel(benchmark::State& state, Kernel kernel) {
   const TreeGroup trees{kParameters.tree_depth, {}, base.data(), corrections.data(), cots.data()};
   PadBatch batch;
   const auto ignore_batch = [](size_t) {};
-  const PadOutput pads{base.data(), nullptr, &batch, ignore_batch};
+  const auto get_word_count = [](size_t) { return size_t{1}; };
+  const PadOutput pads{base.data(), nullptr, &batch, get_word_count, ignore_batch};
   while (state.KeepRunning()) {
     switch (kernel) {
       case Kernel::kSenderTrees:

@@ -84,8 +84,14 @@ void expect_reference_values(const Parameters& parameters, std::initializer_list
     bases = *run_extension(std::move(bases), pads, compare_message);
     EXPECT_EQ(pads.count_invalid_ots(), 0U);
     for (size_t index = 0; index < batch_count * kBatchOtCount; ++index) {
-      const auto& sent = pads.sent[index / kBatchOtCount]->pads;
-      ASSERT_THAT(reference.pads[index], ElementsAre(sent[0][index % kBatchOtCount], sent[1][index % kBatchOtCount]));
+      const PadBatch& sent = *pads.sent[index / kBatchOtCount];
+      ASSERT_EQ(sent.word_count, RecordedPads::get_word_count(index / kBatchOtCount));
+      for (const size_t choice : {0, 1}) {
+        const auto words = std::bit_cast<std::array<uint32_t, kMaxPadWordCount>>(reference.pads[index][choice]);
+        for (size_t word_index = 0; word_index < sent.word_count; ++word_index) {
+          ASSERT_EQ(sent.pads[choice][word_index * kBatchOtCount + index % kBatchOtCount], words[word_index]);
+        }
+      }
     }
     reference.pads.clear();
   }
@@ -164,7 +170,7 @@ TEST(ExtensionTest, CorruptedTreesPassOnlyIfTheyGuessTheirNoiseBits) {
           sender.expand_segment(std::vector<Block>(parameters.get_corrections_per_segment()), guess_count);
       const Bytes message(reinterpret_cast<const uint8_t*>(segment.corrections.data()),
                           get_segment_message_bytes(parameters));
-      ASSERT_TRUE(receiver.read_segment(0, 0, message, [](size_t, const PadBatch&) {}).is_ok());
+      ASSERT_TRUE(receiver.read_segment(0, 0, message, {[](size_t, const PadBatch&) {}}).is_ok());
       Block query;
       receiver.write_query(0, get_mutable_bytes(query));
       const Status status = receiver.verify_answer(0, get_bytes(sender.answer_query({segment.cot_sum}, {&query, 1})));
@@ -314,7 +320,7 @@ TEST(ExtensionDeathTest, ABaseServesOneRunOfEachStep) {
   TWINFER_EXPECT_FAILED_CHECK(receiver.take_base(), "check.is_complete");
 
   const std::vector<uint8_t> corrections(get_segment_message_bytes(kParameters));
-  const PadSink sink = [](size_t, const PadBatch&) {};
+  const PadSink sink{[](size_t, const PadBatch&) {}};
   std::array<Block, 4> query;
   for (size_t index = 0; index < query.size(); ++index) {
     TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(0, get_mutable_bytes(query)), "segments.is_complete");

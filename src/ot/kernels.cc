@@ -325,6 +325,18 @@ HWY_INLINE void store_low_words(const Vector (&vectors)[kUnrollCount], uint32_t*
   }
 }
 
+// Overwrites `hashes`.
+template <typename Vector>
+HWY_INLINE void store_pads(Vector (&hashes)[kUnrollCount], size_t word_count, uint32_t* words) {
+  store_low_words(hashes, words);
+  for (size_t word_index = 1; word_index < word_count; ++word_index) {
+    for (Vector& hash : hashes) {
+      hash = hash.drop_low_word();
+    }
+    store_low_words(hashes, words + word_index * kBatchOtCount);
+  }
+}
+
 // Writes the OTs from `first_index` on of the batch, and overwrites `cots`.
 template <typename Vector, bool kIsSender>
 HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, Vector (&cots)[kUnrollCount], const PadOutput& output,
@@ -335,11 +347,13 @@ HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, Vector (&cots)[kUnrollCo
                               : cots[index] & Vector::broadcast_block({1, 0});
   }
   hash_vectors(cipher, cots);
-  store_low_words(cots, &output.batch->pads[0][first_index]);
+  store_pads(cots, output.batch->word_count, &output.batch->pads[0][first_index]);
   if constexpr (kIsSender) {
     hash_vectors(cipher, others);
+    store_pads(others, output.batch->word_count, &output.batch->pads[1][first_index]);
+  } else {
+    store_low_words(others, &output.batch->choices[first_index]);
   }
-  store_low_words(others, &(kIsSender ? output.batch->pads[1] : output.batch->choices)[first_index]);
 }
 
 // The table exceeds the L2 cache, so the rows wait for loads. The check and the hash run between them, on the COTs of
@@ -355,6 +369,10 @@ HWY_FLATTEN CheckSums encode_to_output(const RowGroup& rows, const PadOutput* pa
   encoder.encode_unit(0, unit.value);
   for (size_t batch_index = 0; batch_index < rows.cots.size() / kBatchOtCount; ++batch_index) {
     const Cipher<Vector> cipher(Vector::broadcast_block(kOutput == Output::kCots ? Block{} : pads->keys[batch_index]));
+    if constexpr (kOutput != Output::kCots) {
+      pads->batch->word_count = pads->get_word_count(batch_index);
+      TWINFER_CHECK(pads->batch->word_count <= kMaxPadWordCount);
+    }
     for (size_t offset = 0; offset < kBatchOtCount; offset += kUnitSize) {
       const size_t first_index = batch_index * kBatchOtCount + offset;
       Vector cots[kUnrollCount];

@@ -23,14 +23,20 @@ struct CheckSums {
   Block choice_sum{};
 };
 
-// One 32-bit word per OT of a batch. No gate needs more bits of a pad.
+// One 32-bit word per OT of a batch.
 using BatchWords = std::array<uint32_t, kBatchOtCount>;
+
+inline constexpr size_t kMaxPadWordCount = sizeof(Block) / sizeof(uint32_t);
 
 // kBatchOtCount random OTs.
 struct alignas(64) PadBatch {
-  // The sender's pads for the choices 0 and 1. The receiver has only pads[0], which is the chosen one.
-  std::array<BatchWords, 2> pads;
+  std::span<const uint32_t> get_pads(size_t choice) const { return {pads[choice].data(), word_count * kBatchOtCount}; }
+
+  // The sender's pads for the choices 0 and 1. The receiver has only pads[0], which is the chosen one. Word j of OT i
+  // is at j * kBatchOtCount + i, for j below `word_count`.
+  std::array<std::array<uint32_t, kMaxPadWordCount * kBatchOtCount>, 2> pads;
   BatchWords choices;  // 0 or 1, at the receiver.
+  size_t word_count;
 };
 
 // A group's trees are interleaved: keys, COTs, corrections and leaves hold value j of tree i at j * kTreesPerGroup + i.
@@ -53,11 +59,13 @@ struct RowGroup {
   std::span<Block> cots;  // The trees' leaves. Whole batches.
 };
 
-// A pad is the low word of AES_key(s(x)) ^ s(x), where s(high, low) = (high ^ low, high).
+// A pad is the first words of AES_key(s(x)) ^ s(x), where s(high, low) = (high ^ low, high).
 struct PadOutput {
   const Block* keys = nullptr;   // One per batch.
   const Block* delta = nullptr;  // Null at the receiver.
   PadBatch* batch = nullptr;
+  // From 1 to kMaxPadWordCount.
+  absl::FunctionRef<size_t(size_t batch_index)> get_word_count;
   // Called each time that `batch` is full.
   absl::FunctionRef<void(size_t batch_index)> store_batch;
 };

@@ -88,13 +88,21 @@ Digest compute_known_answer(const Parameters& parameters) {
   Result<BasePair> bases = run_local_bootstrap(reduced, context, {{1}}, {{2}}, add_message);
   // Two iterations, so that the digest covers a refilled base.
   const size_t batch_count = 4 * reduced.get_batches_per_group();
-  bases = run_local_extension(
-      *std::move(bases), batch_count, {{3}}, [&](size_t, const PadBatch& batch) { add_bytes(get_bytes(batch.pads)); },
-      [&](size_t, const PadBatch& batch) {
-        add_bytes(get_bytes(batch.pads[0]));
-        add_bytes(get_bytes(batch.choices));
-      },
-      add_message);
+  const auto add_pads = [&](const PadBatch& batch, size_t choice) {
+    add_bytes(get_bytes(batch.pads[choice]).first(batch.get_pads(choice).size_bytes()));
+  };
+  const PadSink sender_sink{[&](size_t, const PadBatch& batch) {
+    std::array<BatchWords, 2> pads;
+    for (const size_t choice : {0, 1}) {
+      std::ranges::copy(batch.get_pads(choice), pads[choice].begin());
+    }
+    add_bytes(get_bytes(pads));
+  }};
+  const PadSink receiver_sink{[&](size_t, const PadBatch& batch) {
+    add_pads(batch, 0);
+    add_bytes(get_bytes(batch.choices));
+  }};
+  bases = run_local_extension(*std::move(bases), batch_count, {{3}}, sender_sink, receiver_sink, add_message);
   TWINFER_CHECK(bases.is_ok());
   return digest;
 }

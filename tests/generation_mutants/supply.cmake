@@ -16,8 +16,8 @@ add_test_mutant(kept_guard_ots supply ErasesItsOts protocol/pair_bundle.cc
 # The session's source.
 add_test_mutant(polynomials_of_one_nonce supply EitherNonceOfTheHandshake supply/two_party_source/two_party_source.cc
                 "context_.nonces[1]" "context_.nonces[0]")
-add_test_mutant(unreported_check supply AFailedCheckCountsOnce supply/two_party_source/two_party_source.cc
-                "override { report_failed_check()" "override { (void)0")
+add_test_mutant(unreported_check supply AFailedCheckCountsOnce supply/two_party_source/ot_stream.cc
+                "~OtStream() { report_failed_check()" "~OtStream() { (void)0")
 add_test_mutant(shared_ot_context supply EitherNonceChangesBoth ot/parameters.cc "get_bytes(sender)," "")
 
 # A gate takes the guard bits only of products that have no other use.

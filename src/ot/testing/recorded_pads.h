@@ -11,9 +11,13 @@ struct RecordedPads {
   explicit RecordedPads(size_t batch_count) : sent(batch_count), received(batch_count) {}
   RecordedPads(const RecordedPads&) = delete;
 
-  // OTs whose received pad is not the chosen one, or whose two pads are equal. Requires that all are stored.
+  // Every width of a pad occurs.
+  static size_t get_word_count(size_t batch_index) { return 1 + batch_index % kMaxPadWordCount; }
+
+  // Words of received pads that are not the chosen pad's, or equal in both pads. Requires that all are stored.
   size_t count_invalid_ots() const;
-  // Adds the sender's pads and the choices of each batch to `seen`. Returns false if it had any of them.
+  // Adds the first words of the sender's pads and the choices of each batch to `seen`. Returns false if it
+  // had any of them.
   bool insert_batches(std::set<BatchWords>& seen) const;
 
   std::vector<std::optional<PadBatch>> sent;

@@ -132,8 +132,7 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
       if (index % kBatchOtCount == 0) {
         key = derive_block(public_key_, kPadKey, (group_index * group_size + index) / kBatchOtCount);
       }
-      pads.push_back({static_cast<uint32_t>(hash_block(key, cots[index]).low),
-                      static_cast<uint32_t>(hash_block(key, cots[index] ^ delta_).low)});
+      pads.push_back({hash_block(key, cots[index]), hash_block(key, cots[index] ^ delta_)});
     }
   }
   Block monomial{1, 0};

@@ -29,7 +29,7 @@ class ReferenceSender {
   Digest answer_query(const std::vector<Block>& cot_sums, std::span<const Block> choice_sums);
 
   // Both pads of every output so far.
-  std::vector<std::array<uint32_t, 2>> pads;
+  std::vector<std::array<Block, 2>> pads;
   // Whether a key, a block of the matrix or a base COT other than the table's has served twice.
   bool has_reuse = false;
 

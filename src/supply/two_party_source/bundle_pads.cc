@@ -13,11 +13,12 @@ std::shared_ptr<const PadPlan> create_pad_plan(const ot::Parameters& parameters,
 std::shared_ptr<PadJob> create_pad_job(std::shared_ptr<const PadPlan> plan, OtBases bases,
                                        const std::shared_ptr<protocol::BundleDraft>& draft, RandomSource& random) {
   PadSinks sinks;
-  sinks.store_sender_batch = [draft](size_t batch_index, const ot::PadBatch& batch) {
-    draft->store_sender_pads(batch_index, batch.pads[0], batch.pads[1]);
+  sinks.sender.store_batch = [draft](size_t batch_index, const ot::PadBatch& batch) {
+    draft->store_sender_pads(batch_index, batch.get_pads(0).first<ot::kBatchOtCount>(),
+                             batch.get_pads(1).first<ot::kBatchOtCount>());
   };
-  sinks.store_receiver_batch = [draft](size_t batch_index, const ot::PadBatch& batch) {
-    draft->store_receiver_pads(batch_index, batch.choices, batch.pads[0]);
+  sinks.receiver.store_batch = [draft](size_t batch_index, const ot::PadBatch& batch) {
+    draft->store_receiver_pads(batch_index, batch.choices, batch.get_pads(0).first<ot::kBatchOtCount>());
   };
   sinks.accept_pads = [draft] { draft->accept_pads(); };
   return std::make_shared<PadJob>(std::move(plan), std::move(bases), draft->get_role(), std::move(sinks), random);

@@ -108,13 +108,12 @@ Status PadJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBy
   switch (static_cast<PadStage>(task.stage_index)) {
     case kWriteSegment:
       if (is_sending) {
-        sender_.write_segment(iteration_index, segment_index, message, sinks_.store_sender_batch);
+        sender_.write_segment(iteration_index, segment_index, message, sinks_.sender);
       }
       break;
     case kReadSegment:
-      return is_receiving
-                 ? receiver_.read_segment(iteration_index, segment_index, received, sinks_.store_receiver_batch)
-                 : Status();
+      return is_receiving ? receiver_.read_segment(iteration_index, segment_index, received, sinks_.receiver)
+                          : Status();
     case kJoinSegments:
       break;
     case kWriteQuery:

@@ -27,8 +27,8 @@ struct PadPlan {
 };
 
 struct PadSinks {
-  ot::PadSink store_sender_batch;
-  ot::PadSink store_receiver_batch;
+  ot::PadSink sender;
+  ot::PadSink receiver;
   // Called once, when both servers have verified every iteration.
   std::function<void()> accept_pads = [] {};
 };

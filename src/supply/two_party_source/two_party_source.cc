@@ -5,8 +5,8 @@
 
 #include "lattice/public_polynomials.h"
 #include "model/digest.h"
-#include "supply/two_party_source/bundle_pads.h"
 #include "supply/two_party_source/guard_bit_job.h"
+#include "supply/two_party_source/ot_stream.h"
 #include "supply/two_party_source/triple_jobs.h"
 
 namespace twinfer::supply {
@@ -25,17 +25,19 @@ class TwoPartySource final : public BundleSource {
  public:
   explicit TwoPartySource(TwoPartyContext context)
       : context_(std::move(context)),
-        memory_bytes_(get_generation_memory_bytes(context_.parameters, context_.options)) {
-    context_.loop.post(lifetime_.bind_callback([this] {
-      run_ot_job({JobKind::kOtBootstrap, context_.session_id.bytes}, get_party_index(context_.party),
-                 std::make_shared<OtBootstrapJob>(*context_.parameters.ot, context_.party, context_.random), {},
-                 [this] { is_bootstrapped_ = true; });
-    }));
-  }
-  ~TwoPartySource() override { report_failed_check(); }
+        memory_bytes_(get_generation_memory_bytes(context_.parameters, context_.options)),
+        ot_stream_({.loop = context_.loop,
+                    .workers = context_.workers,
+                    .random = context_.random,
+                    .engine = context_.engine,
+                    .parameters = *context_.parameters.ot,
+                    .party = context_.party,
+                    .session_id = context_.session_id,
+                    .on_failure = [this](const Error& error) { context_.on_failure(error); },
+                    .on_failed_check = std::move(context_.on_failed_check)}) {}
 
   Status check_readiness() const override {
-    return is_bootstrapped_ ? Status() : make_error(ErrorCode::kUnavailable, "the session is starting");
+    return ot_stream_.is_bootstrapped() ? Status() : make_error(ErrorCode::kUnavailable, "the session is starting");
   }
   size_t get_memory_bytes() const override { return memory_bytes_; }
   std::vector<DealerInfo> get_dealers() const override {
@@ -93,6 +95,12 @@ class TwoPartySource final : public BundleSource {
                        .draft = std::make_shared<protocol::BundleDraft>(mask.model->generation->layout, role),
                        .due_time = context_.loop.get_time() + order.pacing_duration,
                        .on_done = std::move(on_done)});
+    Order& added = orders_.back();
+    ot_stream_.request_pads(added.id, added.plan->pads, added.draft, get_due_time(added, JobKind::kPads),
+                            [this, &added] {
+                              added.pads = Progress::kComplete;
+                              start_ready_jobs();
+                            });
     start_ready_jobs();
     return {};
   }
@@ -101,10 +109,11 @@ class TwoPartySource final : public BundleSource {
     if (last == orders_.end()) {
       return;
     }
-    // Its pads wait for those of the earlier orders.
+    // Its pads follow those of the earlier orders.
     for (auto entry = orders_.begin(); entry != std::next(last); ++entry) {
       entry->due_time = std::min(entry->due_time, due_time);
-      for (const JobKind kind : {JobKind::kPads, JobKind::kTriples, JobKind::kGuardBits}) {
+      ot_stream_.advance_due_time(entry->id, get_due_time(*entry, JobKind::kPads));
+      for (const JobKind kind : {JobKind::kTriples, JobKind::kGuardBits}) {
         context_.engine.advance_job_due_time({kind, entry->id.bytes}, get_due_time(*entry, kind));
       }
     }
@@ -130,7 +139,7 @@ class TwoPartySource final : public BundleSource {
     std::shared_ptr<protocol::BundleDraft> draft;
     TimePoint due_time;
     Callback<void(Result<protocol::BundleHalf>)> on_done;
-    Progress pads = Progress::kWaiting;
+    Progress pads = Progress::kRunning;
     Progress triples = Progress::kWaiting;
     Progress guard_bits = Progress::kWaiting;
   };
@@ -150,18 +159,12 @@ class TwoPartySource final : public BundleSource {
     context_.workers.submit(0, [object = std::move(object)]() mutable { object.reset(); });
   }
 
-  void report_failed_check() {
-    if (ot_job_ != nullptr && ot_job_->has_failed_check() && context_.on_failed_check) {
-      std::exchange(context_.on_failed_check, nullptr)();
-    }
-  }
-
   // Calls `on_success`, and then starts the jobs that have waited for this one.
   void run_job(const JobId& id, protocol::Role role, const std::shared_ptr<pipeline::Job>& job, TimePoint due_time,
                Task on_success) {
     auto on_done = [this, job = job, on_success = std::move(on_success)](const Status& outcome) mutable {
       if (!outcome.is_ok()) {
-        report_failed_check();
+        ot_stream_.report_failed_check();
         context_.on_failure(outcome.get_error());
         return;
       }
@@ -176,25 +179,9 @@ class TwoPartySource final : public BundleSource {
     }
   }
 
-  void run_ot_job(const JobId& id, protocol::Role role, std::shared_ptr<OtJob> job, TimePoint due_time,
-                  Task on_success) {
-    ot_job_ = std::move(job);
-    run_job(id, role, ot_job_, due_time, [this, on_success = std::move(on_success)]() mutable {
-      bases_ = std::exchange(ot_job_, nullptr)->take_bases();
-      on_success();
-    });
-  }
-
   void start_ready_jobs() {
     for (auto entry = orders_.begin(); entry != orders_.end(); ++entry) {
       Order& order = *entry;
-      // The first waiting order takes the bases, so both servers run the pad jobs in the same order.
-      if (order.pads == Progress::kWaiting && bases_) {
-        order.pads = Progress::kRunning;
-        run_ot_job({JobKind::kPads, order.id.bytes}, order.role,
-                   create_pad_job(order.plan->pads, *std::exchange(bases_, std::nullopt), order.draft, context_.random),
-                   get_due_time(order, JobKind::kPads), [&order] { order.pads = Progress::kComplete; });
-      }
       if (order.triples == Progress::kWaiting && order.mask->digests != nullptr) {
         order.triples = Progress::kRunning;
         run_job({JobKind::kTriples, order.id.bytes}, order.role,
@@ -227,10 +214,7 @@ class TwoPartySource final : public BundleSource {
 
   TwoPartyContext context_;
   size_t memory_bytes_;
-  bool is_bootstrapped_ = false;
-  // Between two OT jobs the source holds the bases, and during one the job does.
-  std::optional<OtBases> bases_;
-  std::shared_ptr<OtJob> ot_job_;
+  OtStream ot_stream_;
   std::map<WeightMaskId, std::shared_ptr<Mask>> masks_;
   std::list<Order> orders_;  // Incomplete, oldest first.
   Lifetime lifetime_;
