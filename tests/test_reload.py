@@ -30,25 +30,32 @@ def cluster(start_cluster, run_twinfer, model):
 
 @pytest.fixture
 def run_load(twinfer_binary, cluster, model, tmp_path):
-    """`with run_load() as process:` fails unless every request of the load succeeds with the reference's result."""
+    """`with run_load() as process:` fails unless every request succeeds with the reference's result.
+
+    The load lasts as long as the block: a client avoids a pair for up to 20 s after one slow scan.
+    """
 
     @contextlib.contextmanager
     def run_process(cluster_file=cluster.file):
         command = [twinfer_binary, "load", "--cluster", cluster_file, "--scans", write_scans(tmp_path / "scans", 4)]
-        command += ["--verify", model, "--model", "linear", "--rate", "30", "--duration-s", "12", "--json"]
+        command += ["--verify", model, "--model", "linear", "--rate", "30", "--duration-s", "900", "--json"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
             assert "submitting" in process.stderr.readline()
-            yield process
-            output, errors = process.communicate()
+            try:
+                yield process
+                wait_for_increase(cluster, "pair0-party0", SUCCEEDED, 30)
+            finally:
+                process.send_signal(signal.SIGINT)
+                output, errors = process.communicate()
         assert process.returncode == 0, errors
-        assert json.loads(output)["succeeded_count"] == json.loads(output)["submitted_count"]
+        assert json.loads(output)["succeeded_count"] == json.loads(output)["submitted_count"] >= 30
 
     return run_process
 
 
 def wait_for_increase(cluster, node_name, metric_name, amount=5):
     initial_value = cluster.get_metric(node_name, metric_name)
-    wait_until(lambda: cluster.get_metric(node_name, metric_name) >= initial_value + amount)
+    wait_until(lambda: cluster.get_metric(node_name, metric_name) >= initial_value + amount, 120)
 
 
 def query_status(run_twinfer, cluster):

@@ -50,6 +50,7 @@ Result<std::vector<ScheduledRequest>> create_workload(const LoadOptions& options
 
 struct Measurement {
   double start_unix_time_s = 0;
+  double duration_s = 0;  // Of the arrivals, or 0 for a whole trace.
   std::vector<RequestRecord> records;
 };
 
@@ -65,19 +66,30 @@ Result<Measurement> measure_requests(const LoadOptions& options, config::Cluster
     }
     gateways.push_back({address, authorization});
   }
-  node::SignalWatcher signals({SIGHUP});
+  node::SignalWatcher signals({SIGHUP, SIGINT});
+  signals.set_exit_timeout(from_seconds(kMaxLoadDurationS));
   HospitalRuntime runtime(std::move(cluster), std::min(get_available_core_count(), kMaxIoThreadCount));
   runtime.keep_pair_updates(options.hospital.cluster_path);
   const size_t request_count = requests.size();
   LoadRun run(runtime, models, std::move(requests), from_seconds(options.hospital.deadline_s), std::move(gateways));
   TWINFER_RETURN_IF_ERROR(run.connect_clients(credentials));
   fmt::print(stderr, "submitting {} requests\n", request_count);
-  signals.start_delivery(runtime.get_loop(), [&](int) {
+  Measurement measurement{to_seconds(std::chrono::system_clock::now().time_since_epoch()), options.duration_s};
+  signals.start_delivery(runtime.get_loop(), [&](int signal) {
+    if (signal == SIGINT) {
+      fmt::print(stderr, "waiting for the submitted requests; another SIGINT ends the command\n");
+      measurement.duration_s = std::min(measurement.duration_s, run.get_elapsed_s());
+      run.stop_arrivals();
+      return;
+    }
     const Status status = runtime.reload_cluster(options.hospital.cluster_path);
     fmt::print(stderr, "{}\n", status.is_ok() ? "reloaded" : "reload refused: " + status.get_error().message);
   });
-  Measurement measurement{to_seconds(std::chrono::system_clock::now().time_since_epoch()), run.run_requests()};
+  measurement.records = run.run_requests();
   signals.stop_delivery();
+  signals.set_exit_timeout(Duration::zero());
+  fmt::print(stderr, "verifying the results against the reference\n");
+  verify_results(measurement.records);
   return measurement;
 }
 
@@ -107,9 +119,7 @@ Status run_load(const LoadOptions& options) {
 
   TWINFER_ASSIGN_OR_RETURN(Measurement measurement,
                            measure_requests(options, std::move(cluster), models, std::move(requests)));
-  fmt::print(stderr, "verifying the results against the reference\n");
-  verify_results(measurement.records);
-  const nlohmann::ordered_json summary = summarize_records(measurement.records, options.duration_s);
+  const nlohmann::ordered_json summary = summarize_records(measurement.records, measurement.duration_s);
   print_fields(summary, options.hospital.prints_json);
 
   if (!options.history_path.empty()) {
@@ -149,7 +159,7 @@ void add_load_command(CLI::App& parent) {
   command.add_option("--trace", options->trace_path, "JSON Lines with time_s, hospital, scan_index and model")
       ->excludes(model, rate, duration, seed);
   command.footer(
-      "SIGHUP reloads the cluster file and the credentials.\n\n"
+      "SIGHUP reloads the cluster file and the credentials. SIGINT ends the arrivals early.\n\n"
       "Example:\n  twinfer load --cluster cluster/cluster.toml --scans scans/ --verify chest.twm \\\n"
       "      --model chest --rate 4 --duration-s 120");
   set_action(command, [options] { return run_load(*options); });

@@ -49,7 +49,7 @@ void SignalWatcher::watch_signals(const std::stop_token& stop, const std::functi
       std::_Exit(EXIT_FAILURE);  // A log entry could block on the same disk.
     }
     if (signal == SIGTERM || signal == SIGINT) {
-      exit_time = exit_time ? std::min(*exit_time, now + kSecondSignalTimeout) : now + exit_timeout_;
+      exit_time = exit_time ? std::min(*exit_time, now + kSecondSignalTimeout) : now + exit_timeout_.load();
     }
     if (const std::lock_guard lock(mutex_); signal > 0 && loop_ != nullptr) {
       loop_->post([on_signal, signal] { on_signal(signal); });

@@ -1,6 +1,7 @@
 // Delivers signals to an event loop.
 #pragma once
 
+#include <atomic>
 #include <csignal>
 #include <functional>
 #include <mutex>
@@ -18,7 +19,7 @@ class SignalWatcher {
   ~SignalWatcher();
 
   // Ends the process with status 1 if this object outlives the first SIGTERM or SIGINT by `timeout`, or a second one by
-  // 0.5 s. No blocked thread can delay that. Must precede start_delivery().
+  // 0.5 s. No blocked thread can delay that.
   void set_exit_timeout(Duration timeout) { exit_timeout_ = timeout; }
 
   // Posts `on_signal` for each signal, including those that arrived since the construction.
@@ -31,7 +32,7 @@ class SignalWatcher {
 
   sigset_t signals_{};
   int wakeup_signal_;
-  Duration exit_timeout_{};
+  std::atomic<Duration> exit_timeout_{};
   std::mutex mutex_;
   EventLoop* loop_ = nullptr;
   std::jthread thread_;

@@ -62,6 +62,13 @@ std::vector<RequestRecord> LoadRun::run_requests() {
   return std::move(records_);
 }
 
+void LoadRun::stop_arrivals() {
+  records_.erase(records_.begin() + ptrdiff_t(submitted_count_), records_.end());
+  if (finished_count_ == records_.size()) {
+    runtime_.get_loop().request_stop();
+  }
+}
+
 void LoadRun::submit_due_requests() {
   SystemEventLoop& loop = runtime_.get_loop();
   for (; submitted_count_ < records_.size(); ++submitted_count_) {

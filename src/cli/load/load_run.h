@@ -23,9 +23,11 @@ class LoadRun {
   Status connect_clients(const std::vector<identity::CredentialFiles>& credentials);
   // Returns when every request is answered, or when the clients' timeouts have all passed.
   std::vector<RequestRecord> run_requests();
+  // These run on the loop, within run_requests(). The first omits the requests that are not yet submitted.
+  void stop_arrivals();
+  double get_elapsed_s() const { return to_seconds(runtime_.get_loop().get_time() - start_time_); }
 
  private:
-  double get_elapsed_s() const { return to_seconds(runtime_.get_loop().get_time() - start_time_); }
   void submit_due_requests();
   void submit_request(RequestRecord& record, const client::VersionResult& version);
   void finish_request(RequestRecord& record, client::Response response);
