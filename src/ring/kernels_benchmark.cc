@@ -3,6 +3,7 @@
 
 #include "ring/bit_packing.h"
 #include "ring/convolution.h"
+#include "ring/elementwise.h"
 #include "ring/instruction_set.h"
 #include "ring/prg.h"
 #include "ring/testing/convolution_shapes.h"
@@ -48,6 +49,14 @@ void measure_prg(benchmark::State& state) {
   state.SetBytesProcessed(state.iterations() * output.size());
 }
 
+void measure_checksum(benchmark::State& state) {
+  const RingArray values = RingArray::create_zeroed(state.range(0) / sizeof(uint32_t));
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(compute_checksum(values) + compute_array_checksum(values));
+  }
+  state.SetBytesProcessed(2 * state.iterations() * state.range(0));
+}
+
 void measure_packing_round_trip(benchmark::State& state) {
   RingArray values = RingArray::create_zeroed(8 * kBlockElementCount);
   Buffer packed(values.size() / 8 * state.range(0));
@@ -80,6 +89,7 @@ bool register_convolutions() {
 
 [[maybe_unused]] const bool kIsRegistered = register_convolutions();
 BENCHMARK(measure_prg)->Arg(64)->Arg(512)->Arg(4096);
+BENCHMARK(measure_checksum)->Arg(64)->Arg(16 << 10)->Arg(kColdByteCount);
 BENCHMARK(measure_packing_round_trip)->Arg(10)->Arg(28);
 
 }  // namespace
