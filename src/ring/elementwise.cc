@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <cstring>
-#include <numeric>
 
 #include "base/check.h"
 #include "ring/word.h"
@@ -44,6 +43,41 @@ void multiply_add_wide(std::span<const uint64_t> values, uint64_t multiplier, ui
   multiply_add_values(values, multiplier, ring_mask, sum);
 }
 
+// Adds the values at `bytes`, which need not be aligned. A long array is usually not in the cache.
+template <typename Value>
+HWY_INLINE uint64_t sum_values(const std::byte* bytes, size_t value_count) {
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kLineValueCount = kLineBytes / sizeof(Value);
+  const hn::CappedTag<uint64_t, kLineBytes / sizeof(uint64_t)> tag;
+  auto sums = hn::Zero(tag);
+  auto high_sums = hn::Zero(tag);
+  size_t index = 0;
+  for (; index + kLineValueCount <= value_count; index += kLineValueCount) {
+    const std::byte* line = bytes + index * sizeof(Value);
+    __builtin_prefetch(std::bit_cast<const void*>(reinterpret_cast<uintptr_t>(line) + kPrefetchBytes), 0, 2);
+    for (size_t offset = 0; offset < kLineBytes; offset += hn::Lanes(tag) * sizeof(uint64_t)) {
+      auto words = hn::Zero(tag);
+      std::memcpy(static_cast<void*>(&words), line + offset, sizeof(words));
+      sums = hn::Add(sums, words);
+      if constexpr (sizeof(Value) == sizeof(uint32_t)) {
+        high_sums = hn::Add(high_sums, hn::ShiftRight<32>(words));
+      }
+    }
+  }
+  // Moves the high half of each word from bit 32 to bit 0.
+  sums = hn::Add(hn::Sub(sums, hn::ShiftLeft<32>(high_sums)), high_sums);
+  uint64_t sum = hn::GetLane(hn::SumOfLanes(tag, sums));
+  for (; index < value_count; ++index) {
+    Value value = 0;
+    std::memcpy(&value, bytes + index * sizeof(Value), sizeof(Value));
+    sum += value;
+  }
+  return sum;
+}
+
+uint64_t sum_narrow(const std::byte* bytes, size_t value_count) { return sum_values<uint32_t>(bytes, value_count); }
+uint64_t sum_wide(const std::byte* bytes, size_t value_count) { return sum_values<uint64_t>(bytes, value_count); }
+
 }  // namespace twinfer::ring::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -52,6 +86,8 @@ namespace twinfer::ring {
 
 HWY_EXPORT(multiply_add_narrow);
 HWY_EXPORT(multiply_add_wide);
+HWY_EXPORT(sum_narrow);
+HWY_EXPORT(sum_wide);
 
 void multiply_add(std::span<const uint32_t> values, uint32_t multiplier, std::span<uint32_t> sum) {
   TWINFER_CHECK(values.size() == sum.size());
@@ -76,18 +112,13 @@ void subtract_in_ring(std::span<const uint64_t> values, unsigned ring_bits, std:
 uint64_t compute_checksum(std::span<const uint64_t> values) { return compute_byte_checksum(std::as_bytes(values)); }
 
 uint64_t compute_checksum(std::span<const uint32_t> values) {
-  return std::accumulate(values.begin(), values.end(), uint64_t{0});
+  return HWY_DYNAMIC_DISPATCH(sum_narrow)(std::as_bytes(values).data(), values.size());
 }
 
 uint64_t compute_byte_checksum(std::span<const std::byte> bytes) {
-  uint64_t checksum = 0;
-  size_t offset = 0;
-  for (; offset + sizeof(uint64_t) <= bytes.size(); offset += sizeof(uint64_t)) {
-    uint64_t word = 0;
-    std::memcpy(&word, &bytes[offset], sizeof(word));
-    checksum += word;
-  }
-  for (; offset < bytes.size(); ++offset) {
+  const size_t word_count = bytes.size() / sizeof(uint64_t);
+  uint64_t checksum = HWY_DYNAMIC_DISPATCH(sum_wide)(bytes.data(), word_count);
+  for (size_t offset = word_count * sizeof(uint64_t); offset < bytes.size(); ++offset) {
     checksum += std::to_integer<uint64_t>(bytes[offset]) << (offset % sizeof(uint64_t) * 8);
   }
   return checksum;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "ring/testing/convolution_shapes.h"
 #include "ring/testing/targets.h"
 #include "ring/word.h"
@@ -29,6 +31,23 @@ TYPED_TEST(ElementwiseTest, MatchesScalarArithmetic) {
         const TypeParam expected = initial_sums[index] + (multiplier - 1) * values[index];
         ASSERT_EQ(sums[index], expected << unused_bits >> unused_bits) << ring_bits << " bits, index " << index;
       }
+    }
+  });
+}
+
+TYPED_TEST(ElementwiseTest, ChecksumIsTheSumAtEachLengthAndAlignment) {
+  twinfer::testing::SeededRandom random(1);
+  const auto values = testing::generate_words<TypeParam>(100, random);
+  testing::for_each_target([&] {
+    for (size_t offset = 0; offset < values.size(); ++offset) {
+      const auto part = std::span(values).subspan(offset);
+      ASSERT_EQ(compute_checksum(part), std::accumulate(part.begin(), part.end(), uint64_t{0})) << offset;
+      const auto bytes = std::as_bytes(std::span(values)).subspan(offset);
+      uint64_t expected = 0;
+      for (size_t index = 0; index < bytes.size(); ++index) {
+        expected += std::to_integer<uint64_t>(bytes[index]) << (index % 8 * 8);
+      }
+      ASSERT_EQ(compute_byte_checksum(bytes), expected) << offset;
     }
   });
 }
