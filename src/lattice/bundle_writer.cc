@@ -1,20 +1,56 @@
 #include "lattice/bundle_writer.h"
 
 #include "lattice/bit_stream.h"
-#include "lattice/polynomial_kernels.h"
+#include "lattice/prefetch.h"
+#include "lattice/short_fractions/fourier_kernels.h"
 
 namespace twinfer::lattice {
+namespace {
 
-template <ring::RingWord Word>
-BasicBundleWriter<Word>::BasicBundleWriter(const BasicMaskWriter<Word>& mask, RandomSource& random)
+// Each returns the evaluations or spectra of the keys' secrets.
+FloatArray write_key_batch(const PublicPolynomials& polynomials, const Sampler& sampler, size_t batch_index,
+                           MutableBytes message, const LaneBitCounts& dropped_bits) {
+  const PolynomialView key_polynomial = polynomials.get_polynomial(0, 0);
+  FloatArray batch(key_polynomial[0].size() / kLimbCount * kLaneCount);
+  std::ranges::copy(DigestSum(batch.size()).write_digests(key_polynomial, sampler, batch_index, message, dropped_bits),
+                    batch.begin());
+  transform_batch(0, Scaling::kNone, batch);
+  return batch;
+}
+
+FloatArray write_key_batch(const ShortPolynomials& polynomials, const Sampler& sampler, size_t batch_index,
+                           MutableBytes message, const LaneBitCounts& dropped_bits) {
+  return write_short_digests(polynomials, nullptr, sampler, batch_index, message, dropped_bits).spectra;
+}
+
+// Each takes `words` and `masks` as split_samples() does.
+template <typename Word>
+void compute_samples(const PublicPolynomials& polynomials, size_t batch_index, std::span<const double> secret,
+                     const Opening& opening, std::span<uint64_t> words, std::span<Word> masks) {
+  FloatArray limbs(kLimbCount * words.size());
+  multiply_by_secret(polynomials.get_batch(batch_index), secret, limbs);
+  split_samples(limbs, opening.ring_bits, opening.precision.fraction_bits, words, masks);
+}
+
+void compute_samples(const ShortPolynomials& polynomials, size_t batch_index, std::span<const double> secret,
+                     const Opening& opening, std::span<uint64_t> words, std::span<uint32_t> masks) {
+  convert_to_errors(words);
+  polynomials.add_sample_products(batch_index, secret, words);
+  split_words(opening.ring_bits, opening.precision.fraction_bits, words, masks);
+}
+
+}  // namespace
+
+template <ring::RingWord Word, typename Mask>
+BasicBundleWriter<Word, Mask>::BasicBundleWriter(const Mask& mask, RandomSource& random)
     : mask_(mask), layout_(mask.get_scheme().layout), sampler_(random), secrets_(layout_.key_count) {
   for (const Opening& opening : layout_.openings) {
     input_masks_.emplace_back(opening.shape.get_element_count());
   }
 }
 
-template <ring::RingWord Word>
-void BasicBundleWriter<Word>::run_task(size_t task_index, const BasicMaskSink<Word>& sink, MutableBytes message) {
+template <ring::RingWord Word, typename Mask>
+void BasicBundleWriter<Word, Mask>::run_task(size_t task_index, const BasicMaskSink<Word>& sink, MutableBytes message) {
   const Schedule& schedule = mask_.get_scheme().bundle_schedule;
   TWINFER_CHECK(schedule.tasks[task_index].kind == TaskKind::kWrite);
   visit_steps(schedule, task_index, message, [&](const Step& step, MutableBytes part) {
@@ -28,20 +64,15 @@ void BasicBundleWriter<Word>::run_task(size_t task_index, const BasicMaskSink<Wo
   });
 }
 
-template <ring::RingWord Word>
-void BasicBundleWriter<Word>::write_keys(size_t batch_index, MutableBytes message) {
-  const SecretArray<int8_t> secrets =
-      DigestSum(layout_.get_batch_size())
-          .write_digests(mask_.get_polynomials().get_polynomial(0, 0), sampler_, batch_index, message,
-                         layout_.get_dropped_key_bits(batch_index));
-  FloatArray batch(secrets.size());
-  std::ranges::copy(secrets, batch.begin());
-  transform_batch(0, Scaling::kNone, batch);
+template <ring::RingWord Word, typename Mask>
+void BasicBundleWriter<Word, Mask>::write_keys(size_t batch_index, MutableBytes message) {
+  const FloatArray batch = write_key_batch(mask_.get_polynomials(), sampler_, batch_index, message,
+                                           layout_.get_dropped_key_bits(batch_index));
   checksum_.add_checksum(distribute_lanes(batch, select_batch({0, secrets_.size()}, batch_index), secrets_));
 }
 
-template <ring::RingWord Word>
-bool BasicBundleWriter<Word>::has_intact_memory() const {
+template <ring::RingWord Word, typename Mask>
+bool BasicBundleWriter<Word, Mask>::has_intact_memory() const {
   uint64_t checksum = ring::compute_total_checksum(secrets_);
   for (const SecretArray<Word>& input_mask : input_masks_) {
     checksum += ring::compute_checksum(input_mask);
@@ -49,19 +80,18 @@ bool BasicBundleWriter<Word>::has_intact_memory() const {
   return checksum == checksum_.get_balance();
 }
 
-template <ring::RingWord Word>
-void BasicBundleWriter<Word>::write_samples(const Step& step, MutableBytes message) {
+template <ring::RingWord Word, typename Mask>
+void BasicBundleWriter<Word, Mask>::write_samples(const Step& step, MutableBytes message) {
   const Opening& opening = layout_.openings[step.index];
   const size_t key_index = opening.first_key_index + step.part_index;
   const size_t batch_size = layout_.get_batch_size();
   const unsigned ring_bits = opening.ring_bits;
   const unsigned fraction_bits = opening.precision.fraction_bits;
-  FloatArray limbs(kLimbCount * batch_size);
   SecretArray<uint64_t> fractions(batch_size);
   SecretArray<Word> tile_masks(batch_size);
-  multiply_by_secret(mask_.get_polynomials().get_batch(1 + step.range.begin), secrets_[key_index], limbs);
   sampler_.sample_tile_errors(key_index, step.range.begin, fractions);
-  split_samples(limbs, ring_bits, fraction_bits, fractions, tile_masks);
+  compute_samples(mask_.get_polynomials(), 1 + step.range.begin, secrets_[key_index], opening, fractions,
+                  std::span(tile_masks));
 
   BitWriter writer(message);
   Word* input_mask = input_masks_[step.index].data();
@@ -70,6 +100,7 @@ void BasicBundleWriter<Word>::write_samples(const Step& step, MutableBytes messa
     const uint64_t* pixel_fractions = &fractions[first_index];
     const Word* pixel_masks = &tile_masks[first_index];
     const size_t first_element = pixel.input_pixel_index * opening.shape.channel_count + channels.begin;
+    prefetch_element(input_mask, first_element + kPrefetchPixelCount * opening.shape.channel_count);
     for (size_t lane = 0; lane < channels.get_size(); ++lane) {
       writer.write_field(pixel_fractions[lane], fraction_bits);
       if (pixel.is_owned) {
@@ -85,5 +116,6 @@ void BasicBundleWriter<Word>::write_samples(const Step& step, MutableBytes messa
 
 template class BasicBundleWriter<uint32_t>;
 template class BasicBundleWriter<uint64_t>;
+template class BasicBundleWriter<uint32_t, ShortMaskWriter>;
 
 }  // namespace twinfer::lattice

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lattice/mask_writer.h"
+#include "lattice/short_fractions/short_mask_writer.h"
 #include "ring/checksum_balance.h"
 
 namespace twinfer::lattice {
@@ -16,11 +17,11 @@ using BasicMaskSink = std::function<void(size_t opening_index, size_t first_inde
 using MaskSink = BasicMaskSink<uint32_t>;
 
 // Holds each tile's s and A_i, which are wiped at destruction. Takes no value from the partner.
-template <ring::RingWord Word>
+template <ring::RingWord Word, typename Mask = BasicMaskWriter<Word>>
 class BasicBundleWriter {
  public:
   // `mask` has run all its tasks, and outlives this object.
-  BasicBundleWriter(const BasicMaskWriter<Word>& mask, RandomSource& random);
+  BasicBundleWriter(const Mask& mask, RandomSource& random);
 
   // Runs a kWrite task of the bundle's schedule, once.
   void run_task(size_t task_index, const BasicMaskSink<Word>& sink, MutableBytes message);
@@ -28,8 +29,8 @@ class BasicBundleWriter {
   // Requires that all tasks have run.
   bool has_intact_memory() const;
 
-  const BasicMaskWriter<Word>& get_mask() const { return mask_; }
-  // The evaluations of s.
+  const Mask& get_mask() const { return mask_; }
+  // The evaluations or the spectrum of s.
   std::span<const double> get_secret(size_t key_index) const { return secrets_[key_index]; }
   std::span<const Word> get_input_mask(size_t opening_index) const { return input_masks_[opening_index]; }
 
@@ -37,7 +38,7 @@ class BasicBundleWriter {
   void write_keys(size_t batch_index, MutableBytes message);
   void write_samples(const Step& step, MutableBytes message);
 
-  const BasicMaskWriter<Word>& mask_;
+  const Mask& mask_;
   const Layout& layout_;
   Sampler sampler_;
   std::vector<FloatArray> secrets_;
@@ -46,6 +47,10 @@ class BasicBundleWriter {
 };
 
 using BundleWriter = BasicBundleWriter<uint32_t>;
+using ShortBundleWriter = BasicBundleWriter<uint32_t, ShortMaskWriter>;
+
+// A message has a few channels of each pixel, so each pixel is in other cache lines of a tensor.
+inline constexpr size_t kPrefetchPixelCount = 12;
 
 // Calls `visit` with each run of channels of a kExchangeSamples step, in the order of its message. The arguments are
 // the tile's pixel, its index in the tile, the channels, and the index of the first one's coefficient in the batch.

@@ -21,11 +21,11 @@ class UndefinedRandom final : public RandomSource {
   twinfer::testing::SeededRandom random_{1};
 };
 
-template <typename Word>
+template <typename Word, typename Scheme = UniformWeights<Word>>
 void expect_constant_time(const Network& network, const std::shared_ptr<const TripleScheme>& scheme) {
   UndefinedRandom random;
-  const auto weights = generate_weights<Word>(network, WeightKind::kUniform, random);
-  BasicLocalParty<Word> party(scheme, {}, random);
+  const auto weights = generate_weights<typename Scheme::WeightWord>(network, WeightKind::kUniform, random);
+  BasicLocalParty<Word, Scheme> party(scheme, {}, random);
   party.read_digests(party.write_digests(create_weight_source(weights)));
   const auto triples = party.read_bundle(party.write_bundle(random), true);
   EXPECT_EQ(VALGRIND_COUNT_ERRORS, 0U);
@@ -45,12 +45,16 @@ TEST(ConstantTimeTest, NoBranchOrAddressDependsOnASecret) {
   Network network = create_single_layer({9, 9, 12}, 10, create_window(3, 1, 1), 32, 2);
   network.add_layer({0, network.add_opening({9, 9, 3})}, 3, create_window(9), 20);
   const Network wide_network = create_single_layer({9, 9, 12}, 10, create_window(3, 1, 1), kMaxRingBits, 2);
+  Network short_network = network;
+  short_network.add_layer({short_network.add_opening({5, 5, 8})}, 3, create_window(3, 1, 1), 32);
+  short_network = declare_norms(short_network, 30);
   ring::testing::for_each_target([&] {
     for (const bool is_split : {false, true}) {
       const auto scheme = modify_precision(*network.create_scheme(is_split ? kSmallParameters : kStandardParameters),
                                            [&](Precision& precision) { precision.is_split = is_split; });
       expect_constant_time<uint32_t>(network, scheme);
     }
+    expect_constant_time<uint32_t, ShortWeights>(short_network, short_network.create_scheme(kSmallParameters));
     expect_constant_time<uint64_t>(wide_network, wide_network.create_scheme(kSmallParameters));
   });
 }

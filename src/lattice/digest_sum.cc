@@ -9,21 +9,6 @@ namespace {
 
 constexpr size_t kMaxUnreducedProductCount = 8;
 
-// Calls `visit` with the batch index and the dropped bits of each field of a message, in order.
-template <typename Visitor>
-void visit_fields(size_t batch_size, size_t message_byte_count, const LaneBitCounts& dropped_bits,
-                  const Visitor& visit) {
-  size_t lane_count = 0;
-  for (size_t bit_count = 0; bit_count < message_byte_count * 8; ++lane_count) {
-    bit_count += (kPrimeBits - dropped_bits.at(lane_count)) * (batch_size / kLaneCount);
-  }
-  for (size_t first = 0; first < batch_size; first += kLaneCount) {
-    for (size_t lane = 0; lane < lane_count; ++lane) {
-      visit(first + lane, dropped_bits[lane]);
-    }
-  }
-}
-
 }  // namespace
 
 DigestSum::DigestSum(size_t batch_size)

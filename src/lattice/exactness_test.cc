@@ -10,6 +10,9 @@ namespace {
 
 size_t count_wrong_outputs(const Network& network, const std::shared_ptr<const TripleScheme>& scheme, WeightKind kind,
                            uint64_t seed) {
+  if (scheme->layout.has_short_fractions) {
+    return ShortLocalPair(network, scheme, kind, seed).count_wrong_outputs();
+  }
   return scheme->layout.word_bits == 32 ? LocalPair(network, scheme, kind, seed).count_wrong_outputs()
                                         : BasicLocalPair<uint64_t>(network, scheme, kind, seed).count_wrong_outputs();
 }
@@ -74,6 +77,16 @@ TEST_P(LayerKindTest, IsExactWithBothParameterSets) {
   const Network network = list_networks()[GetParam()].network;
   EXPECT_EQ(count_wrong_outputs(network, kStandardParameters), 0U);
   EXPECT_EQ(count_wrong_outputs(network, kSmallParameters, WeightKind::kUniform), 0U);
+}
+
+TEST_P(LayerKindTest, IsExactWithDeclaredNorms) {
+  const Network network = declare_norms(list_networks()[GetParam()].network, 34);
+  const Layout layout = network.create_scheme(kStandardParameters)->layout;
+  EXPECT_EQ(layout.has_short_fractions, layout.word_bits == 32);
+  if (layout.has_short_fractions) {
+    EXPECT_EQ(count_wrong_outputs(network, kStandardParameters), 0U);
+    EXPECT_EQ(count_wrong_outputs(network, kSmallParameters, WeightKind::kUniform), 0U);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(AllKinds, LayerKindTest, ::testing::Range<size_t>(0, list_networks().size()),
@@ -204,6 +217,93 @@ TEST(NoiseTest, LongSumsOf32BitsAreExact) {
 TEST(NoiseTest, TheLongestValidSumFitsTheBudget) {
   const Network network = create_single_layer({8, 8, 1 << 20}, 4, create_window(8), 32);
   EXPECT_LT(bound_noise(network.create_scheme(kStandardParameters)->layout)[0], kMaxNoise);
+}
+
+bool has_short_fractions(const Network& network) {
+  return network.create_scheme(kStandardParameters)->layout.has_short_fractions;
+}
+
+TEST(ShortFractionsTest, RandomNetworksAreExact) {
+  size_t short_count = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const Parameters parameters{.degree = size_t{16} << (seed % 3 * 2), .task_duration_ns = 1 + seed * 1000};
+    const Network network = declare_norms(create_random_network(seed), 8 + seed % 43);
+    short_count += network.create_scheme(parameters)->layout.has_short_fractions ? 1 : 0;
+    ASSERT_EQ(count_wrong_outputs(network, parameters, WeightKind::kUniform, seed), 0U) << "seed " << seed;
+  }
+  EXPECT_GT(short_count, 270U);
+}
+
+// Products of up to 52 bits and wider ones take different instructions.
+TEST(ShortFractionsTest, DenseWindowsAreExactAndEqualOnEveryTarget) {
+  for (uint32_t seed = 0; seed < 24; ++seed) {
+    const uint32_t channel_count = 8 + seed % 5 * 8;
+    Network network =
+        create_single_layer({5 + seed, 28 - seed, channel_count}, seed % 4 == 0 ? channel_count : 19,
+                            create_window(3, 1, seed % 3), 28 + seed % 5, seed % 4 == 0 ? channel_count : 1);
+    network.add_layer({0}, 3, {}, 20);
+    network = declare_norms(network, 23 + seed);
+    const auto scheme =
+        network.create_scheme({.degree = size_t{64} << (seed % 3 * 2), .task_duration_ns = 1 + seed * 9000});
+    ASSERT_TRUE(scheme->layout.has_dense_window(scheme->layout.panels[0]));
+    const auto create_pair = [&] { return ShortLocalPair(network, scheme, WeightKind::kUniform, seed); };
+    ASSERT_EQ(create_pair().count_wrong_outputs(), 0U) << "seed " << seed;
+    if (seed % 3 == 1) {
+      const auto expected = create_pair().generate_triples();
+      ring::testing::for_each_target(
+          [&] { EXPECT_TRUE(create_pair().generate_triples() == expected) << "seed " << seed; });
+    }
+  }
+}
+
+TEST(ShortFractionsTest, FewerFractionBitsOrKeyBitsGiveWrongOutputs) {
+  const Network network = declare_norms(create_single_layer({14, 14, 64}, 16, create_window(3, 1, 1), 27), 20);
+  EXPECT_EQ(network.create_scheme(kStandardParameters)->layout.openings[0].precision.fraction_bits, 15U);
+  EXPECT_EQ(count_wrong_outputs(network, kStandardParameters), 0U);
+  EXPECT_GT(count_wrong_outputs_with_precision(network, kStandardParameters,
+                                               [](Precision& precision) { precision.fraction_bits -= 4; }),
+            0U);
+  EXPECT_GT(count_wrong_outputs_with_precision(network, kStandardParameters,
+                                               [](Precision& precision) { precision.dropped_key_bits += 4; }),
+            0U);
+}
+
+// Equal weights of a tensor's uses add up before they multiply its rounding errors.
+TEST(ShortFractionsTest, RepeatedUsesWithEqualWeightsAreExact) {
+  constexpr uint32_t kUseCount = 64;
+  for (const bool is_sum : {false, true}) {
+    Network network;
+    const size_t opening_index = network.add_opening({64, 64, 1});
+    while (network.layers.size() < (is_sum ? kUseCount : 1)) {
+      network.add_layer(std::vector(is_sum ? 1 : kUseCount, opening_index), 1, {}, 28);
+      network.layers.back().sum_layer_index = kUseCount - 1;
+    }
+    network.layers.back().sum_layer_index.reset();
+    network = declare_norms(network, 21);
+    EXPECT_TRUE(has_short_fractions(network));
+    EXPECT_EQ(count_wrong_outputs(network, kSmallParameters), 0U) << "is_sum " << is_sum;
+  }
+}
+
+TEST(ShortFractionsTest, ManyPartsGetLongerKeys) {
+  const auto get_dropped_bits = [](size_t part_count) {
+    const auto scheme = declare_norms(create_concatenation(part_count, false), 20).create_scheme(kStandardParameters);
+    EXPECT_TRUE(scheme->layout.has_short_fractions);
+    return scheme->layout.openings[0].precision.dropped_key_bits;
+  };
+  EXPECT_EQ(get_dropped_bits(1) - get_dropped_bits(256), 4U);
+  EXPECT_EQ(count_wrong_outputs(declare_norms(create_concatenation(256, false), 20), kSmallParameters), 0U);
+}
+
+TEST(ShortFractionsTest, ALargeOrUndeclaredNormTakesTheOtherScheme) {
+  const Network network = create_single_layer({14, 14, 8}, 16, create_window(3, 1, 1), 32);
+  for (const unsigned squared_norm_bits : {48U, 49U}) {
+    EXPECT_EQ(has_short_fractions(declare_norms(network, squared_norm_bits)), squared_norm_bits == 48);
+    EXPECT_EQ(count_wrong_outputs(declare_norms(network, squared_norm_bits), kStandardParameters), 0U);
+  }
+  Network partly_declared = declare_norms(network, 20);
+  partly_declared.add_layer({0}, 1, {}, 8);
+  EXPECT_FALSE(has_short_fractions(partly_declared));
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <cmath>
 
 #include "lattice/parameters.h"
+#include "lattice/prefetch.h"
 
 #ifdef __FAST_MATH__
 #error "The modular product needs IEEE 754 rounding."
@@ -27,11 +28,23 @@ using Floats = hn::Vec<FloatTag>;
 HWY_INLINE Floats multiply_add(Floats left, Floats right, Floats addend) {
   return hn::Set(FloatTag(), std::fma(hn::GetLane(left), hn::GetLane(right), hn::GetLane(addend)));
 }
+HWY_INLINE Floats multiply_subtract(Floats left, Floats right, Floats subtrahend) {
+  return multiply_add(left, right, hn::Neg(subtrahend));
+}
+HWY_INLINE Floats subtract_product(Floats left, Floats right, Floats minuend) {
+  return multiply_add(hn::Neg(left), right, minuend);
+}
 #else
 static_assert(HWY_NATIVE_FMA);
 using FloatTag = hn::CappedTag<double, kLaneCount>;
 using Floats = hn::Vec<FloatTag>;
 HWY_INLINE Floats multiply_add(Floats left, Floats right, Floats addend) { return hn::MulAdd(left, right, addend); }
+HWY_INLINE Floats multiply_subtract(Floats left, Floats right, Floats subtrahend) {
+  return hn::MulSub(left, right, subtrahend);
+}
+HWY_INLINE Floats subtract_product(Floats left, Floats right, Floats minuend) {
+  return hn::NegMulAdd(left, right, minuend);
+}
 #endif
 
 using IntegerTag = hn::Rebind<int64_t, FloatTag>;
@@ -60,6 +73,25 @@ HWY_INLINE Floats convert_to_floats(Words values) {
   const Floats constant = broadcast_float(kRoundingConstant);
   return hn::BitCast(FloatTag(), values + hn::BitCast(WordTag(), constant)) - constant;
 }
+
+HWY_INLINE void add_words(Words values, uint64_t* sums) {
+  hn::StoreU(hn::LoadU(WordTag(), sums) + values, WordTag(), sums);
+}
+
+// Without the table look-ups of a portable population count.
+HWY_INLINE Words sample_errors(const uint64_t* random_words) {
+  Words counts = hn::ShiftRight<64 - 2 * kMaxError>(hn::LoadU(WordTag(), random_words));
+  counts = counts - (hn::ShiftRight<1>(counts) & broadcast_word(0x555555555555));
+  const Words pairs = broadcast_word(0x333333333333);
+  counts = (counts & pairs) + (hn::ShiftRight<2>(counts) & pairs);
+  counts = (counts + hn::ShiftRight<4>(counts)) & broadcast_word(0x0f0f0f0f0f0f);
+  counts = counts + hn::ShiftRight<24>(counts);
+  counts = counts + hn::ShiftRight<8>(counts) + hn::ShiftRight<16>(counts);
+  return (counts & broadcast_word(0xff)) - broadcast_word(kMaxError);
+}
+
+// For the loops over public polynomials and digests, which come from memory.
+HWY_INLINE void prefetch_ahead(const double* values) { prefetch_element(values, 512); }
 
 }  // namespace twinfer::lattice::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -18,6 +18,8 @@ constexpr size_t kMaxPanelCount = size_t{1} << 17;
 constexpr size_t kMaxProductCount = size_t{1} << 17;
 // Windows are split until they span at most this part of a tile, which bounds the overlap of tiles.
 constexpr size_t kTilePixelsPerWindowPixel = 4;
+// The FFTs of a polynomial of weights take about as long as this many of its terms.
+constexpr size_t kMaxDirectTermsPerPolynomial = 24;
 
 // The first output whose first input is at least `input_index`.
 size_t find_first_output(const ProductAxis& axis, int64_t input_index) {
@@ -243,6 +245,24 @@ LaneBitCounts Layout::get_dropped_key_bits(size_t batch_index) const {
   return bit_counts;
 }
 
+LaneBitCounts Layout::get_dropped_digest_bits(const Panel& panel) const {
+  LaneBitCounts bit_counts{};
+  bit_counts.fill(has_short_fractions ? get_opening(panel).precision.get_dropped_digest_bits() : 0);
+  return bit_counts;
+}
+
+bool Layout::has_direct_digests(const Panel& panel) const {
+  return count_terms(panel) <=
+         kMaxDirectTermsPerPolynomial * std::min(panel.input_channels.get_size(), get_opening(panel).polynomial_count);
+}
+
+bool Layout::has_dense_window(const Panel& panel) const {
+  return panel.input_channels.get_size() % kLaneCount == 0 &&
+         std::ranges::all_of(get_product(panel).axes, [](const ProductAxis& axis) {
+           return axis.taps.get_size() == 3 && axis.stride == 1 && axis.dilation == 1 && axis.outputs.get_size() >= 3;
+         });
+}
+
 Range Layout::find_input_channels(const Product& product, Range output_channels) const {
   const ring::ConvolutionShape& shape = layers[product.use.layer_index].shape;
   const size_t group_output_count = shape.output.channel_count / shape.group_count;
@@ -278,7 +298,9 @@ TileOutputs Layout::list_tile_outputs(const Product& product, size_t tile_index)
   const Range rows = product.axes[0].find_outputs(opening.axes[0], tile[0]);
   const Range columns = product.axes[1].find_outputs(opening.axes[1], tile[1]);
   const size_t output_width = layers[product.use.layer_index].shape.output.width;
-  TileOutputs outputs;
+  TileOutputs outputs{.column_count = columns.get_size()};
+  outputs.window_origins.reserve(rows.get_size() * columns.get_size());
+  outputs.output_pixels.reserve(rows.get_size() * columns.get_size());
   for (size_t row = rows.begin; row < rows.end; ++row) {
     for (size_t column = columns.begin; column < columns.end; ++column) {
       outputs.window_origins.push_back(
@@ -321,7 +343,10 @@ Result<Layout> create_layout(const Parameters& parameters, std::vector<Layer> la
   std::ranges::stable_sort(layout.panels, {}, [&](const Panel& panel) {
     return std::pair{layout.get_product(panel).use.layer_index, panel.output_channels.begin};
   });
-  TWINFER_RETURN_IF_ERROR(select_precisions(layout));
+  layout.has_short_fractions = select_short_precisions(layout);
+  if (!layout.has_short_fractions) {
+    TWINFER_RETURN_IF_ERROR(select_precisions(layout));
+  }
   return layout;
 }
 

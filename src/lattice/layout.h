@@ -7,6 +7,7 @@
 // USENIX Security 2022). New here: the interleaving of channels, the splitting of windows, and the shared padding.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -27,6 +28,9 @@ struct Layer {
   // A later layer of the same output shape and ring, which has no such index itself. Its output is then the sum of
   // both products under one guard bit, and this layer has no output.
   std::optional<uint32_t> sum_layer_index;
+  // In each output channel, the squares of W add up to less than 2^squared_norm_bits. 0 if that is unknown, or if W
+  // is not shared modulo 2^64.
+  unsigned squared_norm_bits = 0;
 };
 
 struct LayerInput {
@@ -62,6 +66,9 @@ struct Precision {
   size_t block_term_count = 0;    // A float64 sum is converted to fixed point after this many products.
   bool is_split = false;          // The first kExactFractionBits bits are multiplied separately, and so exactly.
   unsigned dropped_key_bits = 0;  // The low bits of each coefficient of a key that are not sent.
+
+  // With short fractions. Digests are sent once, so they take only a sixteenth of the keys' noise.
+  unsigned get_dropped_digest_bits() const { return std::max(dropped_key_bits, 2U) - 2; }
 };
 
 inline constexpr unsigned kExactFractionBits = 14;
@@ -137,6 +144,7 @@ struct Panel {
 struct TileOutputs {
   std::vector<uint32_t> window_origins;  // Pixels of the tile.
   std::vector<uint32_t> output_pixels;   // Pixels of the layer's output.
+  size_t column_count = 0;
 };
 
 struct Layout {
@@ -150,6 +158,8 @@ struct Layout {
   // Of masks, weights and shares: 64 if any ring has over 32 bits. Every opening is then split, and the exact bits of
   // its fractions join the integer product, which has kMaxRingBits + kExactFractionBits bits.
   unsigned word_bits = 32;
+  // Whether the scheme is that of short_fractions/. It needs 32-bit words, and every layer's norm within its budget.
+  bool has_short_fractions = false;
 
   const Product& get_product(const Panel& panel) const { return products[panel.product_index]; }
   const Opening& get_opening(const Panel& panel) const { return openings[get_product(panel).opening_index]; }
@@ -161,6 +171,14 @@ struct Layout {
     return opening.precision.is_split && word_bits == 32 ? 2 : 1;
   }
   LaneBitCounts get_dropped_key_bits(size_t batch_index) const;
+  LaneBitCounts get_dropped_digest_bits(const Panel& panel) const;
+  // With short fractions: whether a panel's digests are summed term by term instead of by FFT, and whether its outputs
+  // take Winograd's algorithm.
+  bool has_direct_digests(const Panel& panel) const;
+  bool has_dense_window(const Panel& panel) const;
+  size_t count_terms(const Panel& panel) const {
+    return get_product(panel).get_tap_count() * panel.input_channels.get_size();
+  }
   // The channels of the product's opening that `output_channels` read.
   ring::Range find_input_channels(const Product& product, ring::Range output_channels) const;
   // The distance in pixels of each tap from the window's origin.

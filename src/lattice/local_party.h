@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "lattice/triple_reader.h"
+#include "lattice/party.h"
 
 namespace twinfer::lattice {
 
@@ -22,28 +22,31 @@ struct BasicLocalTriples {
 
 using LocalTriples = BasicLocalTriples<uint32_t>;
 
-template <ring::RingWord Word>
+template <ring::RingWord Word, typename Scheme = UniformWeights<Word>>
 class BasicLocalParty {
  public:
+  using BundleWriter = BasicBundleWriter<Word, typename Scheme::MaskWriter>;
+
   BasicLocalParty(const std::shared_ptr<const TripleScheme>& scheme, const PublicSeed& public_seed,
                   RandomSource& random);
 
-  Transcript write_digests(const BasicWeightSource<Word>& weight_source);
+  Transcript write_digests(const BasicWeightSource<typename Scheme::WeightWord>& weight_source);
   void read_digests(Bytes transcript);
   // Starts a bundle, and finishes it.
   Transcript write_bundle(RandomSource& random);
   BasicLocalTriples<Word> read_bundle(Bytes transcript, bool rounds_up);
 
-  const BasicMaskWriter<Word>& get_mask() const { return mask_; }
-  const BasicBundleWriter<Word>& get_bundle() const { return *bundle_; }
+  const typename Scheme::MaskWriter& get_mask() const { return mask_.writer; }
+  const BundleWriter& get_bundle() const { return *bundle_; }
 
  private:
-  BasicMaskWriter<Word> mask_;
-  PartnerDigests digests_;
-  std::unique_ptr<BasicBundleWriter<Word>> bundle_;
+  MaskParty<Scheme> mask_;
+  std::unique_ptr<BundleWriter> bundle_;
+  Transcript bundle_transcript_;
   BasicLocalTriples<Word> triples_;
 };
 
 using LocalParty = BasicLocalParty<uint32_t>;
+using ShortLocalParty = BasicLocalParty<uint32_t, ShortWeights>;
 
 }  // namespace twinfer::lattice

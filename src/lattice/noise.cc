@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "lattice/short_fractions/word_kernels.h"
+
 namespace twinfer::lattice {
 namespace {
 
@@ -12,6 +14,7 @@ namespace {
 constexpr double kTailFactor = 10;
 // A fraction converts exactly to a float64.
 constexpr unsigned kMaxFractionBits = 51;
+constexpr unsigned kMaxShortFractionBits = get_fixed_point_bits(32) - kWinogradExtraBits;
 // The part of kMaxNoise that float64 sums may take.
 constexpr double kMaxSumError = kMaxNoise / 2;
 // From the fastest to the most accurate.
@@ -90,30 +93,74 @@ Noise compute_noise(const Layout& layout, size_t layer_index, const Contribution
   return noise;
 }
 
-// Spends the noise that the fractions leave on the keys.
-Precision drop_key_bits(const Layout& layout, size_t layer_index, const Contributions& contributions,
-                        Precision precision) {
-  const auto get_precision = [&](const Opening&) { return precision; };
+// For each layer, a bound on the squares of the weights of one output, with those of the layers that are added to it.
+std::vector<double> bound_squared_norms(const Layout& layout) {
+  std::vector<double> norms(layout.layers.size());
+  for (size_t index = 0; index < layout.layers.size(); ++index) {
+    norms[layout.get_sum_index(index)] += std::ldexp(1, static_cast<int>(layout.layers[index].squared_norm_bits));
+  }
+  return norms;
+}
+
+// With short fractions, the rounding errors of both parties' messages are added, and then multiplied by W, by the sum
+// of both s, or by the sum of both u.
+template <typename PrecisionGetter>
+Noise compute_short_noise(const Layout& layout, double squared_norm, const Contributions& contributions,
+                          const PrecisionGetter& get_precision) {
+  constexpr double kErrorVariance = kMaxError / 2.0;
+  // Bounds the deviation of a party's FFT error, in units of q and divided by the root of the degree.
+  constexpr double kTransformDeviation = 0x1p-51;
+  const auto degree = static_cast<double>(layout.parameters.degree);
+  Noise noise;
+  double max_input_variance = 0;
+  for (const auto& [opening_index, contribution] : contributions) {
+    const Opening& opening = layout.openings[opening_index];
+    const Precision precision = get_precision(opening);
+    // The square of a value that is 2^-bit_count times q.
+    const auto square_unit = [&](unsigned bit_count) {
+      return std::ldexp(1, 2 * (static_cast<int>(opening.ring_bits) - static_cast<int>(bit_count)));
+    };
+    const double error_variance = 2 * kErrorVariance * square_unit(kShortModulusBits);
+    const double input_variance = square_unit(opening.ring_bits + precision.fraction_bits) / 6 + error_variance;
+    max_input_variance = std::max(max_input_variance, static_cast<double>(contribution.uses.size()) * input_variance);
+    // The mean square of two rounding errors' sum is taken as three times its expectation of 1/6.
+    const double rounding_variance = (square_unit(kPrimeBits - precision.dropped_key_bits) +
+                                      square_unit(kPrimeBits - precision.get_dropped_digest_bits())) /
+                                     2;
+    noise.variance +=
+        contribution.product_count * degree *
+        (4 * (rounding_variance + 6 * error_variance) / 3 + 2 * square_unit(0) * std::pow(kTransformDeviation, 2));
+    noise.scaling_error += contribution.product_count * std::ldexp(1, -static_cast<int>(get_fixed_point_bits(32)));
+  }
+  noise.variance += squared_norm * max_input_variance;
+  return noise;
+}
+
+// Spends the noise that the fractions leave on the keys. `compute` takes a precision for all openings.
+template <typename NoiseFunction>
+Precision drop_key_bits(Precision precision, const NoiseFunction& compute) {
   do {
     ++precision.dropped_key_bits;
-  } while (precision.dropped_key_bits < kPrimeBits &&
-           compute_noise(layout, layer_index, contributions, get_precision).get_bound() < kMaxNoise);
+  } while (precision.dropped_key_bits < kPrimeBits && compute(precision).get_bound() < kMaxNoise);
   --precision.dropped_key_bits;
   return precision;
 }
 
 Result<Precision> select_layer_precision(const Layout& layout, size_t layer_index, const Contributions& contributions,
                                          size_t& method_index) {
+  const auto compute = [&](const Precision& precision) {
+    return compute_noise(layout, layer_index, contributions, [&](const Opening&) { return precision; });
+  };
   for (method_index = get_first_method_index(layout); method_index < kSumMethods.size(); ++method_index) {
     Precision precision = kSumMethods[method_index];
     for (precision.fraction_bits = layout.layers[layer_index].ring_bits; precision.fraction_bits <= kMaxFractionBits;
          ++precision.fraction_bits) {
-      const Noise noise = compute_noise(layout, layer_index, contributions, [&](const Opening&) { return precision; });
+      const Noise noise = compute(precision);
       if (noise.sum_error > kMaxSumError) {
         break;
       }
       if (noise.get_bound() < kMaxNoise) {
-        return drop_key_bits(layout, layer_index, contributions, precision);
+        return drop_key_bits(precision, compute);
       }
     }
   }
@@ -122,13 +169,30 @@ Result<Precision> select_layer_precision(const Layout& layout, size_t layer_inde
                     layer_index, kMaxNoise, layout.layers[layer_index].ring_bits);
 }
 
+std::optional<Precision> select_short_layer_precision(const Layout& layout, double squared_norm,
+                                                      const Contributions& contributions) {
+  const auto compute = [&](const Precision& precision) {
+    return compute_short_noise(layout, squared_norm, contributions, [&](const Opening&) { return precision; });
+  };
+  for (Precision precision{1}; precision.fraction_bits <= kMaxShortFractionBits; ++precision.fraction_bits) {
+    if (compute(precision).get_bound() < kMaxNoise) {
+      return drop_key_bits(precision, compute);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<double> bound_noise(const Layout& layout) {
   std::vector<double> bounds;
+  const std::vector<double> squared_norms = bound_squared_norms(layout);
   for (const Contributions& contributions : list_contributions(layout)) {
     const auto get_precision = [](const Opening& opening) { return opening.precision; };
-    bounds.push_back(compute_noise(layout, bounds.size(), contributions, get_precision).get_bound());
+    const Noise noise = layout.has_short_fractions
+                            ? compute_short_noise(layout, squared_norms[bounds.size()], contributions, get_precision)
+                            : compute_noise(layout, bounds.size(), contributions, get_precision);
+    bounds.push_back(noise.get_bound());
   }
   return bounds;
 }
@@ -155,6 +219,32 @@ Status select_precisions(Layout& layout) {
     layout.openings[index].precision.dropped_key_bits = dropped_key_bits[index];
   }
   return {};
+}
+
+bool select_short_precisions(Layout& layout) {
+  if (layout.word_bits != 32 || layout.layers.empty() ||
+      std::ranges::find(layout.layers, 0U, &Layer::squared_norm_bits) != layout.layers.end()) {
+    return false;
+  }
+  const std::vector<Contributions> layers = list_contributions(layout);
+  const std::vector<double> squared_norms = bound_squared_norms(layout);
+  std::vector<Precision> precisions(layout.openings.size(), {.fraction_bits = 1, .dropped_key_bits = kPrimeBits - 1});
+  for (size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
+    const std::optional<Precision> needed =
+        select_short_layer_precision(layout, squared_norms[layer_index], layers[layer_index]);
+    if (!needed) {
+      return false;
+    }
+    for (const auto& [opening_index, contribution] : layers[layer_index]) {
+      Precision& precision = precisions[opening_index];
+      precision.fraction_bits = std::max(precision.fraction_bits, needed->fraction_bits);
+      precision.dropped_key_bits = std::min(precision.dropped_key_bits, needed->dropped_key_bits);
+    }
+  }
+  for (size_t index = 0; index < layout.openings.size(); ++index) {
+    layout.openings[index].precision = precisions[index];
+  }
+  return true;
 }
 
 }  // namespace twinfer::lattice

@@ -37,10 +37,6 @@ namespace twinfer::lattice::HWY_NAMESPACE {
 // With two vectors per pixel, the accumulators and the operands fit in the registers.
 constexpr size_t kBlockPixelCount = kVectorSize == 4 ? 6 : 7;
 
-HWY_INLINE void add_words(Words values, uint64_t* sums) {
-  hn::StoreU(hn::LoadU(WordTag(), sums) + values, WordTag(), sums);
-}
-
 template <typename Word>
 struct FractionArithmetic {
   static constexpr unsigned kFixedPointBits = get_fixed_point_bits(ring::kWordBits<Word>);

@@ -29,6 +29,10 @@ using LaneBitCounts = std::array<unsigned, kLaneCount>;
 // The output channels that are computed together.
 inline constexpr size_t kPanelWidth = 2 * kLaneCount;
 
+// Short fractions use q = 2^64 with the same degree, secrets and errors. Reducing a sample modulo 2^100 gives such a
+// sample, so that is at least as hard. Their keys and digests are the top kPrimeBits bits or fewer.
+inline constexpr unsigned kShortModulusBits = 64;
+
 // Both parties must use equal parameters.
 struct Parameters {
   std::string_view id;

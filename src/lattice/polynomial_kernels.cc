@@ -17,13 +17,6 @@ namespace twinfer::lattice::HWY_NAMESPACE {
 
 static_assert(kLimbBits == 34 && kLimbCount == 3 && kModulusBits == 100, "the shifts below assume these");
 
-// How far ahead of the current value the loops over public polynomials and digests prefetch.
-constexpr size_t kPrefetchBytes = 4096;
-
-HWY_INLINE void prefetch_ahead(const double* values) {
-  __builtin_prefetch(std::bit_cast<const void*>(reinterpret_cast<uintptr_t>(values) + kPrefetchBytes));
-}
-
 class Modulus {
  public:
   explicit Modulus(size_t prime_index)
@@ -140,18 +133,6 @@ void apply_inverse(size_t prime_index, const double* factors, double* batch, siz
 
 void apply_inverse(size_t prime_index, std::span<double> batch) {
   apply_inverse(prime_index, get_twiddle_factors(prime_index).inverse.data(), batch.data(), batch.size(), 1);
-}
-
-// Without the table look-ups of a portable population count.
-HWY_INLINE Words sample_errors(const uint64_t* random_words) {
-  Words counts = hn::ShiftRight<64 - 2 * kMaxError>(hn::LoadU(WordTag(), random_words));
-  counts = counts - (hn::ShiftRight<1>(counts) & broadcast_word(0x555555555555));
-  const Words pairs = broadcast_word(0x333333333333);
-  counts = (counts & pairs) + (hn::ShiftRight<2>(counts) & pairs);
-  counts = (counts + hn::ShiftRight<4>(counts)) & broadcast_word(0x0f0f0f0f0f0f);
-  counts = counts + hn::ShiftRight<24>(counts);
-  counts = counts + hn::ShiftRight<8>(counts) + hn::ShiftRight<16>(counts);
-  return (counts & broadcast_word(0xff)) - broadcast_word(kMaxError);
 }
 
 // Returns the low kLimbBits bits of a signed sum, and replaces the sum by the rest.

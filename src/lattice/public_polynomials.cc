@@ -33,6 +33,12 @@ PublicSeed derive_public_seed(Bytes leader_nonce, Bytes follower_nonce, const We
   return seed;
 }
 
+void expand_public_seed(const PublicSeed& seed, size_t batch_index, MutableBytes output) {
+  hash_inputs({get_text_bytes("twinfer lattice polynomials"), seed.bytes,
+               std::bit_cast<std::array<uint8_t, 8>>(uint64_t{batch_index})},
+              output);
+}
+
 PublicPolynomials::PublicPolynomials(const Layout& layout, const PublicSeed& seed)
     : degree_(layout.parameters.degree),
       polynomial_count_(layout.polynomial_count),
@@ -49,9 +55,7 @@ void PublicPolynomials::expand_batch(size_t batch_index) {
   const size_t lane_count = batch_index == 0 ? 1 : select_batch({0, polynomial_count_}, batch_index - 1).get_size();
   const size_t batch_size = degree_ * kLaneCount;
   Buffer random_bytes(kLimbCount * degree_ * lane_count * kLimbBits / 8);
-  hash_inputs({get_text_bytes("twinfer lattice polynomials"), seed_.bytes,
-               std::bit_cast<std::array<uint8_t, 8>>(uint64_t{batch_index})},
-              random_bytes);
+  expand_public_seed(seed_, batch_index, random_bytes);
   BitReader reader(random_bytes);
 
   Batch& batch = batches_[batch_index];

@@ -24,6 +24,9 @@ struct PublicSeed {
 // A hash of both servers' fresh nonces, so that neither can choose polynomials with a trapdoor.
 PublicSeed derive_public_seed(Bytes leader_nonce, Bytes follower_nonce, const WeightMaskId& mask_id);
 
+// The random bytes of one batch of polynomials.
+void expand_public_seed(const PublicSeed& seed, size_t batch_index, MutableBytes output);
+
 // SHAKE-128 of the inputs, each preceded by its length.
 void hash_inputs(std::initializer_list<Bytes> inputs, MutableBytes output);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "lattice/short_fractions/word_kernels.h"
 #include "ring/bit_packing.h"
 
 namespace twinfer::lattice {
@@ -18,12 +19,20 @@ constexpr size_t kMaxStepCount = size_t{1} << 21;
 constexpr size_t kMaxUnjoinedTaskCount = 4;
 
 // Estimated durations with AVX-512, per coefficient of a batch.
-constexpr size_t kExpansionNs = 400;
-constexpr size_t kAccumulationNs = 30;  // Per polynomial.
-constexpr size_t kDigestNs = 130;
-constexpr size_t kSampleNs = 70;
-constexpr size_t kProductNs = 25;
+struct Durations {
+  size_t expansion_ns;
+  size_t accumulation_ns;  // Per polynomial.
+  size_t digest_ns;
+  size_t sample_ns;
+  size_t product_ns;
+};
+
+Durations get_durations(const Layout& layout) {
+  return layout.has_short_fractions ? Durations{300, 30, 50, 40, 12} : Durations{400, 30, 130, 70, 25};
+}
+
 // Other estimates.
+constexpr size_t kDigestTermNs = 2;  // Per coefficient of a panel.
 constexpr size_t kWeightRowNs = 30;
 constexpr size_t kPanelRowsPerNs = 2;  // Products of one input and kPanelWidth weights.
 constexpr size_t kElementNs = 3;
@@ -153,28 +162,36 @@ class ScheduleBuilder {
   bool is_chain_empty_ = true;
 };
 
-size_t count_rounded_bytes(const Layout& layout, Range lanes) {
-  return lanes.get_size() * layout.parameters.degree * kPrimeBits / 8;
+size_t count_rounded_bytes(const Layout& layout, Range lanes, const LaneBitCounts& dropped_bits) {
+  const size_t bit_count =
+      lanes.get_size() * kPrimeBits - std::reduce(dropped_bits.begin(), dropped_bits.begin() + lanes.get_size());
+  return layout.parameters.degree * bit_count / 8;
 }
 
 uint32_t add_digest_steps(ScheduleBuilder& builder, const Layout& layout, size_t panel_index) {
   const Panel& panel = layout.panels[panel_index];
   const Product& product = layout.get_product(panel);
   const size_t degree = layout.parameters.degree;
-  uint32_t task_index = builder.add_step({StepKind::kLoadWeights, panel_index},
-                                         product.get_tap_count() * panel.input_channels.get_size() * kWeightRowNs);
+  const size_t term_count = layout.count_terms(panel);
+  uint32_t task_index = builder.add_step({StepKind::kLoadWeights, panel_index}, term_count * kWeightRowNs);
+  const bool is_direct = layout.has_short_fractions && layout.has_direct_digests(panel);
+  const size_t piece_size = std::max<size_t>(1, layout.parameters.task_duration_ns / (degree * kDigestTermNs));
+  for (size_t first = 0; is_direct && first < term_count && !builder.is_full(); first += piece_size) {
+    const Range terms{first, std::min(first + piece_size, term_count)};
+    builder.add_step({StepKind::kAddDigestTerms, panel_index, 0, terms}, terms.get_size() * degree * kDigestTermNs);
+  }
   for (size_t batch = 0; batch * kLaneCount < panel.output_channels.get_size(); ++batch) {
     const Range output_channels = select_batch(panel.output_channels, batch);
     const Range inputs = layout.find_input_channels(product, output_channels);
     const size_t end = std::min(inputs.end, inputs.begin + layout.get_opening(panel).polynomial_count);
-    for (size_t first = inputs.begin; first < end; first += kMaxAccumulatedPolynomialCount) {
+    for (size_t first = inputs.begin; !is_direct && first < end; first += kMaxAccumulatedPolynomialCount) {
       const Range range{first, std::min(first + kMaxAccumulatedPolynomialCount, end)};
       builder.add_step({StepKind::kAccumulateDigests, panel_index, batch, range},
-                       range.get_size() * degree * kAccumulationNs);
+                       range.get_size() * degree * get_durations(layout).accumulation_ns);
     }
-    task_index = builder.add_step(
-        {StepKind::kExchangeDigests, panel_index, batch, {}, count_rounded_bytes(layout, output_channels)},
-        degree * kDigestNs);
+    const size_t byte_count = count_rounded_bytes(layout, output_channels, layout.get_dropped_digest_bits(panel));
+    task_index = builder.add_step({StepKind::kExchangeDigests, panel_index, batch, {}, byte_count},
+                                  degree * get_durations(layout).digest_ns);
   }
   return task_index;
 }
@@ -197,11 +214,10 @@ class BundleScheduler {
     TaskIndices key_tasks;
     for (size_t batch = 0; batch * kLaneCount < layout_.key_count; ++batch) {
       builder_.begin_chain(TaskKind::kWrite);
-      const LaneBitCounts dropped_bits = layout_.get_dropped_key_bits(batch);
-      const size_t byte_count = count_rounded_bytes(layout_, select_batch({0, layout_.key_count}, batch)) -
-                                std::reduce(dropped_bits.begin(), dropped_bits.end()) * layout_.parameters.degree / 8;
+      const size_t byte_count = count_rounded_bytes(layout_, select_batch({0, layout_.key_count}, batch),
+                                                    layout_.get_dropped_key_bits(batch));
       key_tasks.push_back(builder_.add_step({StepKind::kExchangeKeys, batch, 0, {}, byte_count},
-                                            layout_.parameters.degree * kDigestNs));
+                                            layout_.parameters.degree * get_durations(layout_).digest_ns));
     }
     for (size_t index = 0; index < layout_.openings.size(); ++index) {
       add_opening_steps(index, key_tasks);
@@ -231,7 +247,7 @@ class BundleScheduler {
                                         tile,
                                         {batch, batch + 1},
                                         opening.count_sample_bytes(tile, batch)},
-                                       layout_.parameters.degree * kSampleNs);
+                                       layout_.parameters.degree * get_durations(layout_).sample_ns);
         if (batch == 0) {
           tile_read_tasks_[key_index].push_back(key_tasks[key_index / kLaneCount] + 1);
         }
@@ -312,23 +328,28 @@ class BundleScheduler {
     };
     visit_tiles(0, [&](size_t tile_row, size_t row_count) {
       visit_tiles(1, [&](size_t tile_column, size_t column_count) {
-        add_tile_steps(panel_index, tile_row * opening.axes[1].tile_count + tile_column, row_count * column_count);
+        add_tile_steps(panel_index, tile_row * opening.axes[1].tile_count + tile_column, row_count, column_count);
       });
     });
+    last_task_index_ = builder_.add_step({StepKind::kCheckPanel, panel_index}, 0);
     opening_reader_tasks_[product.opening_index].push_back(last_task_index_);
   }
 
-  void add_tile_steps(size_t panel_index, size_t tile_index, size_t pixel_count) {
+  void add_tile_steps(size_t panel_index, size_t tile_index, size_t row_count, size_t column_count) {
+    const size_t pixel_count = row_count * column_count;
     const Panel& panel = layout_.panels[panel_index];
     const Opening& opening = layout_.get_opening(panel);
     const size_t batch_count = divide_rounding_up(panel.output_channels.get_size(), kLaneCount);
     builder_.add_dependencies(tile_read_tasks_[opening.first_key_index + tile_index]);
     builder_.add_step({StepKind::kMultiplyPolynomials, panel_index, tile_index},
-                      batch_count * layout_.parameters.degree * kProductNs);
-    const size_t term_count = layout_.get_product(panel).get_tap_count() * panel.input_channels.get_size();
-    const size_t pixel_ns = term_count * (opening.precision.is_split ? 2 : 1) / kPanelRowsPerNs + kPanelWidth;
+                      batch_count * layout_.parameters.degree * get_durations(layout_).product_ns);
+    const bool is_dense = layout_.has_short_fractions && layout_.has_dense_window(panel);
+    const size_t pixel_ns =
+        layout_.count_terms(panel) * (opening.precision.is_split ? 2 : 1) / kPanelRowsPerNs / (is_dense ? 2 : 1) +
+        kPanelWidth;
+    const size_t alignment = is_dense ? kWinogradTileSize * column_count : kPixelAlignment;
     const size_t piece_size =
-        std::max<size_t>(1, layout_.parameters.task_duration_ns * 3 / 4 / pixel_ns / kPixelAlignment) * kPixelAlignment;
+        std::max<size_t>(1, layout_.parameters.task_duration_ns * 3 / 4 / pixel_ns / alignment) * alignment;
     for (size_t first = 0; first < pixel_count; first += piece_size) {
       const Range pixels{first, std::min(first + piece_size, pixel_count)};
       last_task_index_ = builder_.add_step({StepKind::kConvolveFractions, panel_index, tile_index, pixels},
@@ -361,8 +382,8 @@ Result<Schedule> create_mask_schedule(const Layout& layout, size_t max_byte_coun
   TaskIndices expansion_tasks;
   for (size_t batch = 0; batch <= divide_rounding_up(layout.polynomial_count, kLaneCount); ++batch) {
     builder.begin_chain(TaskKind::kWrite);
-    expansion_tasks.push_back(
-        builder.add_step({StepKind::kExpandPolynomials, batch}, layout.parameters.degree * kExpansionNs));
+    expansion_tasks.push_back(builder.add_step({StepKind::kExpandPolynomials, batch},
+                                               layout.parameters.degree * get_durations(layout).expansion_ns));
   }
   expansion_tasks = builder.join_tasks(TaskKind::kWrite, expansion_tasks);
   TaskIndices last_tasks;

@@ -16,6 +16,7 @@ enum class StepKind : uint8_t {
   kExpandPolynomials,  // A batch of public polynomials. Batch 0 is a_0 alone.
   kLoadWeights,        // A panel.
   kAccumulateDigests,  // A panel, a batch of its output channels, and the first input channels of its polynomials.
+  kAddDigestTerms,     // A panel, nothing, and its terms. See Layout::has_direct_digests().
   kExchangeDigests,    // A panel and a batch of its output channels.
 
   // The steps of a bundle.
@@ -25,6 +26,7 @@ enum class StepKind : uint8_t {
   kClearSums,            // A layer, and a first output channel.
   kMultiplyPolynomials,  // A panel and a tile.
   kConvolveFractions,    // A panel, a tile, and indices of its TileOutputs.
+  kCheckPanel,           // A panel, after its last use and while it is in the cache.
   kEmitProduct,          // A layer, nothing, and elements.
   kReleaseSums,          // A layer.
   kReleaseTiles,         // An opening.

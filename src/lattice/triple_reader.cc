@@ -1,13 +1,12 @@
 #include "lattice/triple_reader.h"
 
-#include <atomic>
 #include <bit>
 #include <cmath>
-#include <numeric>
 
 #include "lattice/bit_stream.h"
 #include "lattice/panel_kernels.h"
 #include "lattice/polynomial_kernels.h"
+#include "lattice/prefetch.h"
 #include "ring/elementwise.h"
 
 namespace twinfer::lattice {
@@ -18,27 +17,13 @@ constexpr bool kIsWide = ring::kWordBits<Word> == 64;
 
 }  // namespace
 
-PartnerDigests::PartnerDigests(std::shared_ptr<const TripleScheme> scheme)
-    : scheme_(std::move(scheme)), panels_(scheme_->layout.panels.size()) {}
-
 void PartnerDigests::run_task(size_t task_index, Bytes received) {
-  TWINFER_CHECK(scheme_->mask_schedule.tasks[task_index].kind == TaskKind::kRead);
-  visit_steps(scheme_->mask_schedule, task_index, received, [&](const Step& step, Bytes part) {
+  TWINFER_CHECK(get_scheme().mask_schedule.tasks[task_index].kind == TaskKind::kRead);
+  visit_steps(get_scheme().mask_schedule, task_index, received, [&](const Step& step, Bytes part) {
     if (step.kind == StepKind::kExchangeDigests) {
-      panels_[step.index][step.part_index] = read_digests(scheme_->layout.get_batch_size(), part);
-      std::atomic_ref(checksum_) += ring::compute_array_checksum(panels_[step.index][step.part_index]);
+      store_batch(step, read_digests(get_scheme().layout.get_batch_size(), part));
     }
   });
-}
-
-bool PartnerDigests::has_intact_memory() const {
-  uint64_t checksum = 0;
-  for (const auto& panel : panels_) {
-    for (const FloatArray& batch : panel) {
-      checksum += ring::compute_array_checksum(batch);
-    }
-  }
-  return checksum == checksum_;
 }
 
 template <ring::RingWord Word>
@@ -47,15 +32,12 @@ BasicTripleReader<Word>::BasicTripleReader(const BasicBundleWriter<Word>& writer
     : writer_(writer),
       digests_(digests),
       layout_(writer.get_mask().get_scheme().layout),
-      rounds_up_(rounds_up),
-      keys_(layout_.key_count) {
+      keys_(layout_.key_count),
+      sums_(layout_, rounds_up) {
   for (const Opening& opening : layout_.openings) {
     const size_t size = opening.get_tile_count() * opening.get_tile_pixel_count() * opening.shape.channel_count;
     tiles_.push_back({FloatArray(kIsWide<Word> ? 0 : size), FloatArray(opening.precision.is_split ? size : 0),
                       SecretArray<Word>(size)});
-  }
-  for (const Layer& layer : layout_.layers) {
-    sums_.emplace_back(ring::divide_rounding_up(layer.shape.output.channel_count, kPanelWidth));
   }
 }
 
@@ -73,30 +55,21 @@ void BasicTripleReader<Word>::run_task(size_t task_index, Bytes received, const 
       case StepKind::kExchangeSamples:
         read_samples(step, part);
         break;
-      case StepKind::kClearSums: {
-        const ring::Shape& shape = layout_.layers[step.index].shape.output;
-        sums_[step.index][step.part_index / kPanelWidth] =
-            SecretArray<uint64_t>::create_zeroed(size_t{shape.height} * shape.width * kPanelWidth);
-        break;
-      }
       case StepKind::kMultiplyPolynomials:
         multiply_polynomials(step);
         break;
       case StepKind::kConvolveFractions:
         convolve_tile(step);
         break;
-      case StepKind::kEmitProduct:
-        emit_product(step, sink);
-        break;
-      case StepKind::kReleaseSums:
-        checksum_.subtract_checksum(ring::compute_total_checksum(sums_[step.index]));
-        sums_[step.index].clear();
+      case StepKind::kCheckPanel:
+        checksum_.add_checksum(digests_.count_damaged_arrays(writer_.get_mask(), step.index));
         break;
       case StepKind::kReleaseTiles:
         checksum_.subtract_checksum(tiles_[step.index].compute_checksum());
         tiles_[step.index] = {};
         break;
-      default:  // A step that only the writer runs.
+      default:
+        sums_.run_step(step, sink);
         break;
     }
   });
@@ -114,7 +87,8 @@ bool BasicTripleReader<Word>::has_intact_memory() const {
   for (const Tiles& tiles : tiles_) {
     checksum += tiles.compute_checksum();
   }
-  return checksum == checksum_.get_balance();
+  return checksum == checksum_.get_balance() && sums_.has_intact_memory() &&
+         writer_.get_mask().get_polynomials().has_intact_batches();
 }
 
 template <ring::RingWord Word>
@@ -132,6 +106,11 @@ void BasicTripleReader<Word>::read_samples(const Step& step, Bytes received) {
   BitReader reader(received);
   uint64_t checksum = 0;
   visit_samples(opening, step, [&](const TilePixel& pixel, size_t pixel_index, ring::Range channels, size_t) {
+    const size_t prefetch_offset = kPrefetchPixelCount * channel_count + channels.begin;
+    const size_t prefetch_index = (first_pixel_index + pixel_index) * channel_count + prefetch_offset;
+    prefetch_element((kIsWide<Word> ? tiles.low_fractions : tiles.fractions).data(), prefetch_index);
+    prefetch_element(tiles.integers.data(), prefetch_index);
+    prefetch_element(input_mask, pixel.input_pixel_index * channel_count + prefetch_offset);
     for (size_t channel = channels.begin; channel < channels.end; ++channel) {
       const size_t index = (first_pixel_index + pixel_index) * channel_count + channel;
       const uint64_t fraction = reader.read_field(fraction_bits);
@@ -157,22 +136,6 @@ void BasicTripleReader<Word>::read_samples(const Step& step, Bytes received) {
 }
 
 template <ring::RingWord Word>
-uint64_t* BasicTripleReader<Word>::get_sums(const Panel& panel) {
-  const size_t sum_index = layout_.get_sum_index(layout_.get_product(panel).use.layer_index);
-  return sums_[sum_index][panel.output_channels.begin / kPanelWidth].data();
-}
-
-template <ring::RingWord Word>
-uint64_t BasicTripleReader<Word>::compute_sums_checksum(const Panel& panel, std::span<const uint32_t> output_pixels) {
-  const uint64_t* sums = get_sums(panel);
-  uint64_t checksum = 0;
-  for (const size_t pixel : output_pixels) {
-    checksum = std::reduce(sums + pixel * kPanelWidth, sums + (pixel + 1) * kPanelWidth, checksum);
-  }
-  return checksum;
-}
-
-template <ring::RingWord Word>
 void BasicTripleReader<Word>::multiply_polynomials(const Step& step) {
   const Panel& panel = layout_.panels[step.index];
   const Opening& opening = layout_.get_opening(panel);
@@ -180,16 +143,16 @@ void BasicTripleReader<Word>::multiply_polynomials(const Step& step) {
   const TileOutputs outputs = layout_.list_tile_outputs(layout_.get_product(panel), step.part_index);
   const double scale = std::ldexp(1, static_cast<int>(opening.ring_bits)) / static_cast<double>(kPrimes[0]);
   FloatArray batch(layout_.get_batch_size());
-  checksum_.subtract_checksum(compute_sums_checksum(panel, outputs.output_pixels));
+  uint64_t* sums = sums_.begin_update(panel, outputs.output_pixels);
   for (size_t index = 0; index * kLaneCount < panel.output_channels.get_size(); ++index) {
     std::ranges::copy(writer_.get_mask().get_blinding_secrets(step.index, index), batch.begin());
     subtract_products({keys_[key_index], digests_.get_batch(step.index, index), writer_.get_secret(key_index)},
                       opening.pixel_stride, batch);
     add_scaled_batch(
         PanelProduct<Word>{.window_origins = outputs.window_origins, .output_pixels = outputs.output_pixels},
-        batch.data(), scale, get_sums(panel) + index * kLaneCount);
+        batch.data(), scale, sums + index * kLaneCount);
   }
-  checksum_.add_checksum(compute_sums_checksum(panel, outputs.output_pixels));
+  sums_.end_update(panel, outputs.output_pixels);
 }
 
 template <ring::RingWord Word>
@@ -210,42 +173,15 @@ void BasicTripleReader<Word>::convolve_tile(const Step& step) {
   const Tiles& tiles = tiles_[product.opening_index];
   const size_t first_index =
       step.part_index * opening.get_tile_pixel_count() * opening.shape.channel_count + panel.input_channels.begin;
-  checksum_.subtract_checksum(compute_sums_checksum(panel, operands.output_pixels));
+  uint64_t* sums = sums_.begin_update(panel, operands.output_pixels);
   if constexpr (!kIsWide<Word>) {
-    convolve_fractions(operands, &tiles.fractions[first_index], get_sums(panel));
+    convolve_fractions(operands, &tiles.fractions[first_index], sums);
   }
   if (opening.precision.is_split) {
-    convolve_fractions(operands, &tiles.low_fractions[first_index], get_sums(panel));
+    convolve_fractions(operands, &tiles.low_fractions[first_index], sums);
   }
-  convolve_integers(operands, &tiles.integers[first_index], get_sums(panel));
-  checksum_.add_checksum(compute_sums_checksum(panel, operands.output_pixels));
-}
-
-template <ring::RingWord Word>
-void BasicTripleReader<Word>::emit_product(const Step& step, const BasicProductSink<Word>& sink) const {
-  constexpr unsigned kFixedPointBits = get_fixed_point_bits(ring::kWordBits<Word>);
-  // With the 3/4, the two sums add up to between C + 1/2 and C + 1. Each party drops less than 1/2, so the halves that
-  // remain add up to C or C + 1/2.
-  const uint64_t addend = rounds_up_ ? uint64_t{3} << (kFixedPointBits - 2) : 0;
-  const size_t channel_count = layout_.layers[step.index].shape.output.channel_count;
-  SecretArray<Word> shares(step.range.get_size());
-  RingArray guard_bits(shares.size());
-  size_t pixel = step.range.begin / channel_count;
-  size_t channel = step.range.begin % channel_count;
-  for (size_t index = 0; index < shares.size();) {
-    const size_t lane = channel % kPanelWidth;
-    const size_t count = std::min({kPanelWidth - lane, channel_count - channel, shares.size() - index});
-    const uint64_t* sums = &sums_[step.index][channel / kPanelWidth][pixel * kPanelWidth + lane];
-    for (size_t offset = 0; offset < count; ++offset, ++index) {
-      shares[index] = static_cast<Word>((sums[offset] + addend) >> kFixedPointBits);
-      guard_bits[index] = static_cast<uint32_t>((sums[offset] + addend) >> (kFixedPointBits - 1)) & 1;
-    }
-    if ((channel += count) == channel_count) {
-      channel = 0;
-      ++pixel;
-    }
-  }
-  sink(step.index, step.range.begin, shares, guard_bits);
+  convolve_integers(operands, &tiles.integers[first_index], sums);
+  sums_.end_update(panel, operands.output_pixels);
 }
 
 template class BasicTripleReader<uint32_t>;

@@ -4,39 +4,22 @@
 // log or branch on the sums, their noise, a share or a guard bit, and no function here can fail.
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "lattice/bundle_writer.h"
+#include "lattice/digest_batches.h"
+#include "lattice/product_sums.h"
 
 namespace twinfer::lattice {
 
-class PartnerDigests {
+// The scaled evaluations of the partner's digests.
+class PartnerDigests : public DigestBatches {
  public:
-  explicit PartnerDigests(std::shared_ptr<const TripleScheme> scheme);
+  using DigestBatches::DigestBatches;
 
   // Runs a kRead task of the mask's schedule.
   void run_task(size_t task_index, Bytes received);
-  // Requires that all tasks have run.
-  bool has_intact_memory() const;
-
-  // Scaled evaluations.
-  std::span<const double> get_batch(size_t panel_index, size_t batch_index) const {
-    return panels_[panel_index][batch_index];
-  }
-
- private:
-  std::shared_ptr<const TripleScheme> scheme_;
-  std::vector<std::array<FloatArray, kPanelWidth / kLaneCount>> panels_;
-  uint64_t checksum_ = 0;
 };
-
-// Takes the elements of a layer's output from `first_index` on, a multiple of ring::kBlockElementCount. In the layer's
-// ring, C = share_0 + share_1 + guard_bit_0 * guard_bit_1. See Layer::sum_layer_index. Thread-safe.
-template <ring::RingWord Word>
-using BasicProductSink = std::function<void(size_t layer_index, size_t first_index, std::span<const Word> shares,
-                                            std::span<const uint32_t> guard_bits)>;
-using ProductSink = BasicProductSink<uint32_t>;
 
 // Computes one party's shares of C for one bundle.
 template <ring::RingWord Word>
@@ -47,7 +30,7 @@ class BasicTripleReader {
 
   // Runs a kRead or kMultiply task of the bundle's schedule, once.
   void run_task(size_t task_index, Bytes received, const BasicProductSink<Word>& sink);
-  // Requires that all tasks have run. The result depends on no value.
+  // Requires that all tasks have run. Also covers the mask and the digests. The result depends on no value.
   bool has_intact_memory() const;
 
  private:
@@ -61,20 +44,16 @@ class BasicTripleReader {
   };
 
   void read_samples(const Step& step, Bytes received);
-  uint64_t* get_sums(const Panel& panel);
-  uint64_t compute_sums_checksum(const Panel& panel, std::span<const uint32_t> output_pixels);
   void multiply_polynomials(const Step& step);
   void convolve_tile(const Step& step);
-  void emit_product(const Step& step, const BasicProductSink<Word>& sink) const;
 
   const BasicBundleWriter<Word>& writer_;
   const PartnerDigests& digests_;
   const Layout& layout_;
-  bool rounds_up_;
   std::vector<FloatArray> keys_;
-  std::vector<Tiles> tiles_;                              // By opening.
-  std::vector<std::vector<SecretArray<uint64_t>>> sums_;  // By layer and kPanelWidth output channels.
-  ring::ChecksumBalance checksum_;                        // Of `keys_`, `tiles_` and `sums_`.
+  std::vector<Tiles> tiles_;  // By opening.
+  ProductSums<Word> sums_;
+  ring::ChecksumBalance checksum_;  // Of `keys_` and `tiles_`, plus the number of damaged arrays of the mask.
 };
 
 using TripleReader = BasicTripleReader<uint32_t>;

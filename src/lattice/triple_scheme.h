@@ -11,6 +11,8 @@
 // B_0 * A_1 + B_1 * A_0 plus noise. Rounding leaves one guard bit per party, which an OT or the next gate
 // removes.
 //
+// If the norms of W are public, short_fractions/ sends fewer bits. See its short_triple_reader.h.
+//
 // The writers (mask_writer.h, bundle_writer.h) have no access to a received value, so no message of this module
 // depends on one. The readers (triple_reader.h) write no message.
 //

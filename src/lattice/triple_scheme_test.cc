@@ -23,7 +23,7 @@ void expect_refusal(const Network& network, const std::string& text) {
 TEST(TripleSchemeTest, TheKnownAnswerIsEqualOnEveryTarget) {
   ring::testing::for_each_target([] {
     EXPECT_EQ(fmt::format("{:02x}", fmt::join(compute_known_answer(kStandardParameters), "")),
-              "28551cd50af90bfa544367f509e2fabbda65532aabe4dfc834f0dc8227bf7155");
+              "c1cb450a075c88fa21cd37343cd25d3d65dca132f4c723c072fc314458cade50");
   });
   EXPECT_NE(compute_known_answer(kSmallParameters), compute_known_answer(kStandardParameters));
 }

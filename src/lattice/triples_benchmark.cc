@@ -13,6 +13,7 @@ namespace twinfer::lattice::testing {
 namespace {
 
 constexpr unsigned kRingBits = 27;
+constexpr unsigned kSquaredNormBits = 20;
 
 // Runs each task in order, and reports the durations of tasks.
 class TaskTimer {
@@ -58,55 +59,50 @@ class TaskTimer {
   std::map<TaskKind, double> total_durations_ms_;
 };
 
-template <typename Word = uint32_t>
-struct Mask {
-  Mask(const std::shared_ptr<const TripleScheme>& scheme, TaskTimer& timer)
-      : writer(scheme, {}, get_system_random()), digests(scheme) {
-    const ring::Prg prg(get_system_random().generate_seed());
-    const BasicWeightSource<Word> source = [&](size_t layer_index, size_t first_index, std::span<Word> words) {
-      prg.fill_words({static_cast<uint32_t>(layer_index)}, first_index, words);
-    };
-    timer.run_schedule(
-        scheme->mask_schedule, [&](size_t index, MutableBytes message) { writer.run_task(index, source, message); },
-        [&](size_t index, Bytes received) { digests.run_task(index, received); });
-  }
-
-  BasicMaskWriter<Word> writer;
-  PartnerDigests digests;
-};
+template <typename Scheme>
+void exchange_digests(MaskParty<Scheme>& mask, TaskTimer& timer) {
+  const ring::Prg prg(get_system_random().generate_seed());
+  const auto source = [&](size_t layer_index, size_t first_index, auto words) {
+    prg.fill_words({static_cast<uint32_t>(layer_index)}, first_index, words);
+  };
+  timer.run_schedule(
+      mask.writer.get_scheme().mask_schedule,
+      [&](size_t index, MutableBytes message) { mask.run_write_task(index, source, message); },
+      [&](size_t index, Bytes received) { mask.digests.run_task(index, received); });
+}
 
 void measure_mask(benchmark::State& state, const Network& network, const Parameters& parameters) {
   const auto scheme = network.create_scheme(parameters);
   TaskTimer timer(state);
   while (state.KeepRunning()) {
-    const Mask<> mask(scheme, timer);
+    visit_scheme(scheme->layout, [&]<typename Scheme>(Scheme) {
+      MaskParty<Scheme> mask(scheme, {}, get_system_random());
+      exchange_digests(mask, timer);
+    });
   }
   state.counters["sent_MB"] = static_cast<double>(scheme->cost.mask_message_bytes) / 1e6;
   state.counters["memory_MB"] = static_cast<double>(scheme->cost.mask_memory_bytes) / 1e6;
 }
 
-template <typename Word>
-void measure_bundle_in_words(benchmark::State& state, const Network& network, const Parameters& parameters) {
+void measure_bundle(benchmark::State& state, const Network& network, const Parameters& parameters) {
   const auto scheme = network.create_scheme(parameters);
   TaskTimer timer(state);
-  const Mask<Word> mask(scheme, timer);
-  timer.discard_durations();
-  while (state.KeepRunning()) {
-    BasicBundleWriter<Word> writer(mask.writer, get_system_random());
-    BasicTripleReader<Word> reader(writer, mask.digests, true);
-    const auto ignore_output = [](auto...) {};
-    timer.run_schedule(
-        scheme->bundle_schedule,
-        [&](size_t index, MutableBytes message) { writer.run_task(index, ignore_output, message); },
-        [&](size_t index, Bytes received) { reader.run_task(index, received, ignore_output); });
-  }
+  visit_scheme(scheme->layout, [&]<typename Scheme>(Scheme) {
+    MaskParty<Scheme> mask(scheme, {}, get_system_random());
+    exchange_digests(mask, timer);
+    timer.discard_durations();
+    while (state.KeepRunning()) {
+      BundleParty<Scheme> bundle(mask, true, get_system_random());
+      const auto ignore_output = [](auto...) {};
+      timer.run_schedule(
+          scheme->bundle_schedule,
+          [&](size_t index, MutableBytes message) { bundle.run_write_task(index, ignore_output, message); },
+          [&](size_t index, Bytes received) { bundle.reader.run_task(index, received, ignore_output); });
+      TWINFER_CHECK(bundle.has_intact_memory());
+    }
+  });
   state.counters["sent_MB"] = static_cast<double>(scheme->cost.bundle_message_bytes) / 1e6;
   state.counters["memory_MB"] = static_cast<double>(scheme->cost.bundle_memory_bytes) / 1e6;
-}
-
-void measure_bundle(benchmark::State& state, const Network& network, const Parameters& parameters) {
-  const bool is_wide = network.create_scheme(parameters)->layout.word_bits == 64;
-  (is_wide ? measure_bundle_in_words<uint64_t> : measure_bundle_in_words<uint32_t>)(state, network, parameters);
 }
 
 void measure_planning(benchmark::State& state) {
@@ -128,6 +124,13 @@ BENCHMARK_CAPTURE(measure_mask, resnet18, create_resnet18(kRingBits), kStandardP
 BENCHMARK_CAPTURE(measure_bundle, resnet18, create_resnet18(kRingBits), kStandardParameters)
     ->Unit(benchmark::kMillisecond)
     ->Iterations(10);
+BENCHMARK_CAPTURE(measure_mask, resnet18_short, declare_norms(create_resnet18(kRingBits), kSquaredNormBits),
+                  kStandardParameters)
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(measure_bundle, resnet18_short, declare_norms(create_resnet18(kRingBits), kSquaredNormBits),
+                  kStandardParameters)
+    ->Unit(benchmark::kMillisecond)
+    ->Iterations(30);
 BENCHMARK_CAPTURE(measure_bundle, resnet18_32_bits, create_resnet18(32), kStandardParameters)
     ->Unit(benchmark::kMillisecond)
     ->Iterations(10);

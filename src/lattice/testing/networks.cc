@@ -1,5 +1,6 @@
 #include "lattice/testing/networks.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "ring/convolution.h"
@@ -53,6 +54,13 @@ void Network::add_layer(const std::vector<size_t>& parts, uint32_t channel_count
 
 std::shared_ptr<const TripleScheme> Network::create_scheme(const Parameters& parameters) const {
   return *create_triple_scheme(parameters, layers, openings);
+}
+
+Network declare_norms(Network network, unsigned squared_norm_bits) {
+  for (Layer& layer : network.layers) {
+    layer.squared_norm_bits = squared_norm_bits;
+  }
+  return network;
 }
 
 ring::Window create_window(uint32_t size, uint32_t stride, uint32_t padding, uint32_t dilation) {
@@ -123,6 +131,8 @@ std::shared_ptr<const TripleScheme> modify_precision(TripleScheme scheme,
   for (Opening& opening : scheme.layout.openings) {
     modify(opening.precision);
   }
+  scheme.mask_schedule = *create_mask_schedule(scheme.layout);
+  scheme.cost.mask_message_bytes = scheme.mask_schedule.count_message_bytes();
   scheme.bundle_schedule = *create_bundle_schedule(scheme.layout);
   scheme.cost.bundle_message_bytes = scheme.bundle_schedule.count_message_bytes();
   return std::make_shared<const TripleScheme>(std::move(scheme));
@@ -156,7 +166,7 @@ size_t count_wrong_outputs(const Network& network, const std::array<BasicTensors
   size_t wrong_count = 0;
   BasicTensors<Word> sums(network.layers.size());
   for (size_t layer_index = 0; layer_index < network.layers.size(); ++layer_index) {
-    const auto& [shape, ring_bits, sum_layer_index] = network.layers[layer_index];
+    const auto& [shape, ring_bits, sum_layer_index, squared_norm_bits] = network.layers[layer_index];
     std::vector<Word> difference(shape.get_weight_count());
     std::ranges::transform(std::span(weights[0][layer_index]).first(difference.size()), weights[1][layer_index],
                            difference.begin(), std::minus{});
@@ -191,6 +201,56 @@ template <ring::RingWord Word>
 std::array<BasicLocalTriples<Word>, 2> BasicLocalPair<Word>::generate_triples() {
   const std::array transcripts{parties_[0].write_bundle(random_), parties_[1].write_bundle(random_)};
   return {parties_[0].read_bundle(transcripts[1], false), parties_[1].read_bundle(transcripts[0], true)};
+}
+
+std::array<BasicTensors<uint64_t>, 2> share_short_weights(const Network& network, WeightKind kind,
+                                                          RandomSource& random) {
+  std::array shares{generate_weights<uint64_t>(network, WeightKind::kUniform, random),
+                    generate_weights<uint64_t>(network, WeightKind::kUniform, random)};
+  for (size_t layer_index = 0; layer_index < network.layers.size(); ++layer_index) {
+    const Layer& layer = network.layers[layer_index];
+    const size_t term_count = layer.shape.get_weight_count() / layer.shape.output.channel_count;
+    const auto max_weight = static_cast<uint64_t>(
+        std::sqrt((std::ldexp(1, static_cast<int>(layer.squared_norm_bits)) - 1) / static_cast<double>(term_count)));
+    std::ranges::transform(
+        shares[0][layer_index], shares[1][layer_index], shares[1][layer_index].begin(),
+        [=](uint64_t share, uint64_t word) {
+          return (kind == WeightKind::kExtreme ? max_weight : word % (2 * max_weight + 1) - max_weight) - share;
+        });
+  }
+  return shares;
+}
+
+ShortLocalPair::ShortLocalPair(Network network, const std::shared_ptr<const TripleScheme>& scheme, WeightKind kind,
+                               uint64_t seed)
+    : network_(std::move(network)),
+      random_(seed),
+      shares_(share_short_weights(network_, kind, random_)),
+      parties_{ShortLocalParty(scheme, {{static_cast<uint8_t>(seed)}}, random_),
+               ShortLocalParty(scheme, {{static_cast<uint8_t>(seed)}}, random_)} {
+  const std::array digests{parties_[0].write_digests(create_weight_source(shares_[0])),
+                           parties_[1].write_digests(create_weight_source(shares_[1]))};
+  parties_[0].read_digests(digests[1]);
+  parties_[1].read_digests(digests[0]);
+}
+
+std::array<LocalTriples, 2> ShortLocalPair::generate_triples() {
+  const std::array transcripts{parties_[0].write_bundle(random_), parties_[1].write_bundle(random_)};
+  return {parties_[0].read_bundle(transcripts[1], false), parties_[1].read_bundle(transcripts[0], true)};
+}
+
+size_t ShortLocalPair::count_wrong_outputs() {
+  // (W_0 + W_1) * (A_0 + A_1) is the C of B_0 = W_0 and B_1 = -W_1, with A_0 negated.
+  std::array<LocalTriples, 2> triples = generate_triples();
+  for (std::vector<uint32_t>& mask : triples[0].masks) {
+    std::ranges::transform(mask, mask.begin(), std::negate());
+  }
+  std::array<Tensors, 2> weights;
+  for (size_t index = 0; index < network_.layers.size(); ++index) {
+    weights[0].emplace_back(shares_[0][index].begin(), shares_[0][index].end());
+    std::ranges::transform(shares_[1][index], std::back_inserter(weights[1].emplace_back()), std::negate<uint32_t>());
+  }
+  return testing::count_wrong_outputs(network_, weights, triples);
 }
 
 template BasicTensors<uint32_t> generate_weights(const Network&, WeightKind, RandomSource&);

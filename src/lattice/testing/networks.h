@@ -21,6 +21,9 @@ struct Network {
   std::shared_ptr<const TripleScheme> create_scheme(const Parameters& parameters) const;
 };
 
+// Gives each layer that bound, so that the network can have short fractions.
+Network declare_norms(Network network, unsigned squared_norm_bits);
+
 ring::Window create_window(uint32_t size, uint32_t stride = 1, uint32_t padding = 0, uint32_t dilation = 1);
 Network create_single_layer(ring::Shape input, uint32_t channel_count, ring::Window window, unsigned ring_bits,
                             uint32_t group_count = 1);
@@ -69,5 +72,24 @@ class BasicLocalPair {
 };
 
 using LocalPair = BasicLocalPair<uint32_t>;
+
+// Shares of weights within each layer's declared norm. kExtreme weights are equal, and as large as it allows.
+std::array<BasicTensors<uint64_t>, 2> share_short_weights(const Network& network, WeightKind kind,
+                                                          RandomSource& random);
+
+// BasicLocalPair for short fractions, whose shares give W * (A_0 + A_1).
+class ShortLocalPair {
+ public:
+  ShortLocalPair(Network network, const std::shared_ptr<const TripleScheme>& scheme, WeightKind kind, uint64_t seed);
+
+  std::array<LocalTriples, 2> generate_triples();
+  size_t count_wrong_outputs();
+
+ private:
+  Network network_;
+  twinfer::testing::SeededRandom random_;
+  std::array<BasicTensors<uint64_t>, 2> shares_;
+  std::array<ShortLocalParty, 2> parties_;
+};
 
 }  // namespace twinfer::lattice::testing

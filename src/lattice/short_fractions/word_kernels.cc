@@ -1,0 +1,375 @@
+#include "lattice/short_fractions/word_kernels.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "ring/range.h"
+#include "ring/word.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "lattice/short_fractions/word_kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "lattice/float_operations-inl.h"
+#include "ring/word_product-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace twinfer::lattice::HWY_NAMESPACE {
+namespace {
+
+using ring::HWY_NAMESPACE::multiply_add_words;
+
+// The width of the fastest multiplication.
+constexpr unsigned kFastProductBits = HWY_TARGET == HWY_AVX3_DL ? 52 : 64;
+// A register block has this many rows and vectors of output channels.
+constexpr size_t kBlockRowCount = kVectorSize == kLaneCount ? 8 : 4;
+constexpr size_t kBlockVectorCount = kVectorSize == kLaneCount ? 2 : 1;
+// The weights of this many terms stay in the first-level cache.
+constexpr size_t kBlockTermCount = 128;
+
+HWY_INLINE Words load_words(const uint64_t* words) { return hn::LoadU(WordTag(), words); }
+HWY_INLINE void store_words(Words values, uint64_t* words) { hn::StoreU(values, WordTag(), words); }
+
+#if HWY_TARGET == HWY_AVX2
+// One 32-bit multiplication gives both products of a low and a high half. They are combined only at the end.
+template <unsigned kProductBits>
+struct Accumulator {
+  using HalfTag = hn::Repartition<uint32_t, WordTag>;
+
+  HWY_INLINE void clear_sum() {
+    low_products = hn::Zero(WordTag());
+    cross_products = hn::Zero(HalfTag());
+  }
+  HWY_INLINE void add_product(Words input, Words weights) {
+    const auto input_halves = hn::BitCast(HalfTag(), input);
+    const auto weight_halves = hn::BitCast(HalfTag(), weights);
+    low_products = low_products + hn::MulEven(input_halves, weight_halves);
+    cross_products = cross_products + input_halves * hn::Shuffle2301(weight_halves);
+    // Otherwise GCC copies the accumulators in each iteration.
+    asm("" : "+x"(low_products.raw), "+x"(cross_products.raw));
+  }
+  HWY_INLINE Words get_sum() const {
+    return low_products + hn::ShiftLeft<32>(hn::BitCast(WordTag(), cross_products + hn::Shuffle2301(cross_products)));
+  }
+
+  Words low_products;
+  hn::Vec<HalfTag> cross_products;
+};
+#else
+template <unsigned kProductBits>
+struct Accumulator {
+  HWY_INLINE void clear_sum() { sum = hn::Zero(WordTag()); }
+  HWY_INLINE void add_product(Words input, Words weights) {
+    sum = multiply_add_words<kProductBits>(input, weights, sum);
+  }
+  HWY_INLINE Words get_sum() const { return sum; }
+
+  Words sum;
+};
+#endif
+
+// Calls store(row, channel, sums) with the sums over `term_count` terms of get_row(row)[get_offset(term)] * weights.
+template <unsigned kProductBits, size_t kRowCount = kBlockRowCount, typename RowGetter, typename OffsetGetter,
+          typename Store>
+HWY_INLINE void multiply_rows(ring::Range rows, const RowGetter& get_row, const OffsetGetter& get_offset,
+                              const uint64_t* weights, size_t term_count, const Store& store) {
+  constexpr size_t kCount = kRowCount * kBlockVectorCount;
+  for (; rows.get_size() >= kRowCount; rows.begin += kRowCount) {
+    const uint64_t* inputs[kRowCount];
+#pragma GCC unroll 16
+    for (size_t row = 0; row < kRowCount; ++row) {
+      inputs[row] = get_row(rows.begin + row);
+    }
+#pragma GCC unroll 1
+    for (size_t channel = 0; channel < kPanelWidth; channel += kBlockVectorCount * kVectorSize) {
+      Accumulator<kProductBits> accumulators[kCount];
+#pragma GCC unroll 16
+      for (size_t index = 0; index < kCount; ++index) {
+        accumulators[index].clear_sum();
+      }
+#pragma GCC unroll 2
+      for (size_t term = 0; term < term_count; ++term) {
+        const size_t offset = get_offset(term);
+#pragma GCC unroll 16
+        for (size_t index = 0; index < kCount; ++index) {
+          accumulators[index].add_product(
+              broadcast_word(inputs[index / kBlockVectorCount][offset]),
+              load_words(weights + term * kPanelWidth + channel + index % kBlockVectorCount * kVectorSize));
+        }
+      }
+#pragma GCC unroll 16
+      for (size_t index = 0; index < kCount; ++index) {
+        store(rows.begin + index / kBlockVectorCount, channel + index % kBlockVectorCount * kVectorSize,
+              accumulators[index].get_sum());
+      }
+    }
+  }
+  if constexpr (kRowCount > 1) {
+    multiply_rows<kProductBits, kRowCount / 2>(rows, get_row, get_offset, weights, term_count, store);
+  }
+}
+
+template <unsigned kProductBits>
+void convolve_directly(const WordProduct& product, std::span<const size_t> input_offsets, uint64_t* sums) {
+  const uint64_t mask = ring::get_ring_mask<uint64_t>(product.product_bits);
+  for (size_t first = 0; first < input_offsets.size(); first += kBlockTermCount) {
+    multiply_rows<kProductBits>(
+        {0, product.window_origins.size()},
+        [=](size_t row) { return product.input + product.window_origins[row] * product.input_pixel_size; },
+        [offsets = &input_offsets[first]](size_t term) { return offsets[term]; }, product.weights + first * kPanelWidth,
+        std::min(kBlockTermCount, input_offsets.size() - first),
+        [=](size_t row, size_t channel, Words values) HWY_ATTR {
+          add_words(hn::ShiftLeftSame(values & broadcast_word(mask), static_cast<int>(product.shift)),
+                    sums + product.output_pixels[row] * kPanelWidth + channel);
+        });
+  }
+}
+
+// Winograd's F(4, 3) at the points 0, 1, -1, infinity, 2 and 1/2 of ring/winograd_matrices.h, with common terms shared.
+constexpr size_t kPointCount = kWinogradTileSize + 2;
+using Points = std::array<Words, kPointCount>;
+
+HWY_INLINE Points evaluate_inputs(const Points& inputs) {
+  const Words first = inputs[2] - inputs[0];
+  const Words second = inputs[3] - inputs[1];
+  const Words third = inputs[4] - inputs[2];
+  const Words fourth = inputs[5] - inputs[3];
+  const Words at_two = third + third - second;
+  const Words at_half = third - (second + second);
+  const Words inner_sum = inputs[2] + inputs[3];
+  const Words inner_difference = inputs[2] - inputs[3];
+  return {hn::ShiftLeft<1>(first - (second + second)) + at_two,
+          hn::ShiftLeft<1>(inputs[1] + inputs[4] - inner_sum) - inner_sum,
+          hn::ShiftLeft<1>(inputs[4] - inputs[1]) + hn::ShiftLeft<3>(inner_difference) - inner_difference,
+          hn::ShiftLeft<1>(fourth - (third + third)) - at_half,
+          at_two,
+          at_half};
+}
+
+HWY_INLINE Points evaluate_weights(const std::array<Words, 3>& weights) {
+  const Words outer_sum = weights[0] + weights[2];
+  const Words middle = weights[1] + weights[1];
+  return {weights[0],
+          outer_sum + weights[1],
+          outer_sum - weights[1],
+          weights[2],
+          weights[0] + middle + hn::ShiftLeft<2>(weights[2]),
+          hn::ShiftLeft<2>(weights[0]) + middle + weights[2]};
+}
+
+// 18 times the outputs.
+HWY_INLINE std::array<Words, kWinogradTileSize> interpolate_outputs(const Points& products) {
+  const auto scale_point = [&](size_t index) HWY_ATTR { return hn::ShiftLeft<3>(products[index]) + products[index]; };
+  const Words even = products[2] - scale_point(1);
+  const Words odd = products[2] + scale_point(1);
+  return {even - scale_point(0) + products[4] + hn::ShiftLeft<3>(products[5]),
+          hn::ShiftLeft<1>(products[4]) + hn::ShiftLeft<2>(products[5]) - odd,
+          even + hn::ShiftLeft<2>(products[4]) + hn::ShiftLeft<1>(products[5]),
+          scale_point(3) + hn::ShiftLeft<3>(products[4]) + products[5] - odd};
+}
+
+// Applies `transform` to each column of load(row, column), and then to each row.
+template <size_t kInputSize, size_t kOutputSize, typename Transform, typename Load, typename Store>
+HWY_INLINE void transform_square(const Transform& transform, const Load& load, const Store& store) {
+  std::array<std::array<Words, kInputSize>, kOutputSize> rows;
+#pragma GCC unroll 6
+  for (size_t column = 0; column < kInputSize; ++column) {
+    std::array<Words, kInputSize> inputs;
+#pragma GCC unroll 6
+    for (size_t row = 0; row < kInputSize; ++row) {
+      inputs[row] = load(row, column);
+    }
+    const std::array<Words, kOutputSize> outputs = transform(inputs);
+#pragma GCC unroll 6
+    for (size_t row = 0; row < kOutputSize; ++row) {
+      rows[row][column] = outputs[row];
+    }
+  }
+#pragma GCC unroll 6
+  for (size_t row = 0; row < kOutputSize; ++row) {
+    const std::array<Words, kOutputSize> outputs = transform(rows[row]);
+#pragma GCC unroll 6
+    for (size_t column = 0; column < kOutputSize; ++column) {
+      store(row, column, outputs[column]);
+    }
+  }
+}
+
+class WinogradKernel {
+ public:
+  WinogradKernel(const WordProduct& product, const DenseWindow& window)
+      : product_(product),
+        window_(window),
+        row_count_(product.window_origins.size() / window.output_column_count),
+        tiles_per_row_(ring::divide_rounding_up(window.output_column_count, kWinogradTileSize)),
+        tile_count_(ring::divide_rounding_up(row_count_, kWinogradTileSize) * tiles_per_row_),
+        group_size_(std::min(tile_count_, kMaxGroupSize)),
+        input_stride_(group_size_ * kSliceDepth + kPaddingWordCount),
+        product_stride_(group_size_ * kPanelWidth + kPaddingWordCount),
+        inputs_(kPointCount * kPointCount * input_stride_),
+        weights_(kPointCount * kPointCount * kWeightStride),
+        products_(kPointCount * kPointCount * product_stride_) {}
+
+  template <unsigned kProductBits>
+  void add_outputs(uint64_t* sums) {
+    for (size_t first_tile = 0; first_tile < tile_count_; first_tile += group_size_) {
+      const size_t tile_count = std::min(group_size_, tile_count_ - first_tile);
+      for (size_t channel = 0; channel < window_.channel_count; channel += kSliceDepth) {
+        const ring::Range channels{channel, std::min(channel + kSliceDepth, window_.channel_count)};
+        transform_weights(channels);
+        for (size_t index = 0; index < tile_count; ++index) {
+          transform_input(first_tile + index, channels, &inputs_[index * kSliceDepth]);
+        }
+        multiply_slice<kProductBits>(tile_count, channels);
+      }
+      for (size_t index = 0; index < tile_count; ++index) {
+        transform_output(first_tile + index, &products_[index * kPanelWidth], sums);
+      }
+    }
+  }
+
+ private:
+  static constexpr size_t kTapCount = 9;
+  // These tiles share one transform of the weights, and all matrices of one slice of channels stay in the L2 cache.
+  static constexpr size_t kMaxGroupSize = 32;
+  static constexpr size_t kSliceDepth = 16;
+  // Keeps the matrices of consecutive points in different cache sets.
+  static constexpr size_t kPaddingWordCount = 8;
+  static constexpr size_t kWeightStride = kSliceDepth * kPanelWidth + kPaddingWordCount;
+  static constexpr uint64_t kInverseOf81 = 0x2C3F35BA781948B1;
+  static_assert(kInverseOf81 * 18 * 18 == 1 << kWinogradExtraBits);
+
+  // The tile's first element of WordProduct::window_origins.
+  size_t get_first_output(size_t tile) const {
+    return (tile / tiles_per_row_ * window_.output_column_count + tile % tiles_per_row_) * kWinogradTileSize;
+  }
+
+  HWY_NOINLINE void transform_weights(ring::Range channels) {
+    const uint64_t* weights = product_.weights + channels.begin * kPanelWidth;
+    const size_t tap_size = window_.channel_count * kPanelWidth;
+    uint64_t* output = weights_.data();
+    for (size_t index = 0; index < channels.get_size() * kPanelWidth; index += kVectorSize) {
+      transform_square<3, kPointCount>(
+          evaluate_weights,
+          [=](size_t y, size_t x) HWY_ATTR { return load_words(weights + (y * 3 + x) * tap_size + index); },
+          [=](size_t y, size_t x, Words values)
+              HWY_ATTR { store_words(values, output + (y * kPointCount + x) * kWeightStride + index); });
+    }
+  }
+
+  HWY_NOINLINE void transform_input(size_t tile, ring::Range channels, uint64_t* output) const {
+    // Only unused outputs depend on a pixel outside their windows, so any value may take its position.
+    const size_t origin = product_.window_origins[get_first_output(tile)];
+    const uint64_t* pixels[kPointCount][kPointCount];
+    for (size_t y = 0; y < kPointCount; ++y) {
+      for (size_t x = 0; x < kPointCount; ++x) {
+        const size_t pixel = std::min(origin + y * window_.input_row_size + x, window_.input_pixel_count - 1);
+        pixels[y][x] = product_.input + pixel * product_.input_pixel_size + channels.begin;
+      }
+    }
+    for (size_t index = 0; index < channels.get_size(); index += kVectorSize) {
+      transform_square<kPointCount, kPointCount>(
+          evaluate_inputs, [&](size_t y, size_t x) HWY_ATTR { return load_words(pixels[y][x] + index); },
+          [=, stride = input_stride_](size_t y, size_t x, Words values)
+              HWY_ATTR { store_words(values, output + (y * kPointCount + x) * stride + index); });
+    }
+  }
+
+  template <unsigned kProductBits>
+  HWY_NOINLINE void multiply_slice(size_t tile_count, ring::Range channels) {
+    for (size_t point = 0; point < kPointCount * kPointCount; ++point) {
+      prefetch_next_slice(point, channels.end);
+      const uint64_t* inputs = &inputs_[point * input_stride_];
+      uint64_t* products = &products_[point * product_stride_];
+      multiply_rows<kProductBits>(
+          {0, tile_count}, [=](size_t tile) { return inputs + tile * kSliceDepth; }, [](size_t term) { return term; },
+          &weights_[point * kWeightStride], channels.get_size(),
+          [=](size_t tile, size_t channel, Words values) HWY_ATTR {
+            uint64_t* output = products + tile * kPanelWidth + channel;
+            store_words(channels.begin == 0 ? values : values + load_words(output), output);
+          });
+    }
+  }
+
+  // Each point fetches an equal part of the weights, which come from memory.
+  HWY_INLINE void prefetch_next_slice(size_t point, size_t first_channel) const {
+    constexpr size_t kPointsPerTap = kPointCount * kPointCount / kTapCount;
+    constexpr size_t kWordCount = kSliceDepth * kPanelWidth / kPointsPerTap;
+    const size_t first_index = (point / kPointsPerTap * window_.channel_count + first_channel) * kPanelWidth +
+                               point % kPointsPerTap * kWordCount;
+    for (size_t index = 0; index < kWordCount; index += kLaneCount) {
+      prefetch_element(product_.weights, first_index + index);
+    }
+  }
+
+  HWY_NOINLINE void transform_output(size_t tile, const uint64_t* products, uint64_t* sums) const {
+    const size_t width = window_.output_column_count;
+    const size_t row_count = row_count_ - tile / tiles_per_row_ * kWinogradTileSize;
+    const size_t column_count = width - tile % tiles_per_row_ * kWinogradTileSize;
+    const uint32_t* pixels = &product_.output_pixels[get_first_output(tile)];
+    const uint64_t mask = ring::get_ring_mask<uint64_t>(product_.product_bits + kWinogradExtraBits);
+    const auto shift = static_cast<int>(product_.shift - kWinogradExtraBits);
+    for (size_t channel = 0; channel < kPanelWidth; channel += kVectorSize) {
+      transform_square<kPointCount, kWinogradTileSize>(
+          interpolate_outputs,
+          [=, stride = product_stride_](size_t y, size_t x)
+              HWY_ATTR { return load_words(products + (y * kPointCount + x) * stride + channel); },
+          [=](size_t y, size_t x, Words values) HWY_ATTR {
+            if (y < row_count && x < column_count) {
+              const Words output = multiply_add_words<64>(values, broadcast_word(kInverseOf81), hn::Zero(WordTag()));
+              add_words(hn::ShiftLeftSame(output & broadcast_word(mask), shift),
+                        sums + pixels[y * width + x] * kPanelWidth + channel);
+            }
+          });
+    }
+  }
+
+  const WordProduct& product_;
+  const DenseWindow& window_;
+  size_t row_count_;
+  size_t tiles_per_row_;
+  size_t tile_count_;
+  size_t group_size_;
+  size_t input_stride_;
+  size_t product_stride_;
+  ring::WideRingArray inputs_;    // By point, tile and input channel.
+  ring::WideRingArray weights_;   // By point, input channel and output channel.
+  ring::WideRingArray products_;  // By point, tile and output channel.
+};
+
+}  // namespace
+
+void convolve_words_on_target(const WordProduct& product, std::span<const size_t> input_offsets, uint64_t* sums) {
+  (product.product_bits <= kFastProductBits ? convolve_directly<kFastProductBits>
+                                            : convolve_directly<64>)(product, input_offsets, sums);
+}
+
+void convolve_dense_window_on_target(const WordProduct& product, const DenseWindow& window, uint64_t* sums) {
+  WinogradKernel kernel(product, window);
+  product.product_bits + kWinogradExtraBits <= kFastProductBits ? kernel.add_outputs<kFastProductBits>(sums)
+                                                                : kernel.add_outputs<64>(sums);
+}
+
+}  // namespace twinfer::lattice::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace twinfer::lattice {
+
+HWY_EXPORT(convolve_words_on_target);
+HWY_EXPORT(convolve_dense_window_on_target);
+
+void convolve_words(const WordProduct& product, std::span<const size_t> input_offsets, uint64_t* sums) {
+  HWY_DYNAMIC_DISPATCH(convolve_words_on_target)(product, input_offsets, sums);
+}
+
+void convolve_dense_window(const WordProduct& product, const DenseWindow& window, uint64_t* sums) {
+  TWINFER_CHECK(product.product_bits + kWinogradExtraBits <= 64 && product.shift >= kWinogradExtraBits &&
+                window.channel_count % kLaneCount == 0 &&
+                product.window_origins.size() % window.output_column_count == 0);
+  HWY_DYNAMIC_DISPATCH(convolve_dense_window_on_target)(product, window, sums);
+}
+
+}  // namespace twinfer::lattice
+#endif
