@@ -15,6 +15,7 @@
 #include "compiler/transposition.h"
 #include "compiler/tuning.h"
 #include "imaging/scan_list.h"
+#include "model/weight_norms.h"
 
 namespace twinfer::compiler {
 namespace {
@@ -150,6 +151,7 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
                            tune_model(imported, std::move(graph), std::move(manifest), std::move(images.calibration),
                                       std::move(images.held_out), options.tolerance));
+  model::declare_weight_norms(compilation.model.manifest.program, compilation.model.parameters);
   compilation.accuracy.distinct_image_count = images.distinct_count;
   compilation.model.validation.calibration_image_count = images.distinct_count;
   return compilation;

@@ -57,16 +57,18 @@ Result<Container> parse_container(const Format& format, Bytes file) {
 void append_parameters(const Parameters& parameters, std::vector<Bytes>& parts) {
   for (const NodeParameters& node : parameters) {
     parts.insert(parts.end(), {view_words(node.weights), view_words(node.bias)});
-    if (!node.high_bias.empty()) {
+    if (!node.high_weights.empty() || !node.high_bias.empty()) {
       parts.insert(parts.end(), {view_words(node.high_weights), view_words(node.high_bias)});
     }
   }
 }
 
-Result<Parameters> parse_parameters(const Program& program, Bytes bytes) {
+Result<Parameters> parse_parameters(const Program& program, Bytes bytes, bool has_high_weights) {
+  has_high_weights = has_high_weights || program.word_bits == 64;
   size_t expected_size = 0;
   for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
-    expected_size += (get_weight_count(program, index) + get_bias_count(program, index)) * (program.word_bits / 8);
+    expected_size += get_weight_count(program, index) * (has_high_weights ? 8 : 4) +
+                     get_bias_count(program, index) * (program.word_bits / 8);
   }
   if (bytes.size() != expected_size) {
     return make_error(ErrorCode::kDataLoss, "the parameters have {} bytes, expected {}", bytes.size(), expected_size);
@@ -75,8 +77,10 @@ Result<Parameters> parse_parameters(const Program& program, Bytes bytes) {
   for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
     parameters[index].weights = take_words(bytes, get_weight_count(program, index));
     parameters[index].bias = take_words(bytes, get_bias_count(program, index));
-    if (program.word_bits == 64) {
+    if (has_high_weights) {
       parameters[index].high_weights = take_words(bytes, parameters[index].weights.size());
+    }
+    if (program.word_bits == 64) {
       parameters[index].high_bias = take_words(bytes, parameters[index].bias.size());
     }
   }

@@ -29,11 +29,11 @@ struct Container {
 
 Result<Container> parse_container(const Format& format, Bytes file);
 
-// Appends each node's weights and then its bias, and with 64-bit words then their high words.
+// Appends each node's weights and then its bias, and then their high words, if they have any.
 void append_parameters(const Parameters& parameters, std::vector<Bytes>& parts);
 
-// The inverse, for a valid program.
-Result<Parameters> parse_parameters(const Program& program, Bytes bytes);
+// The inverse, for a valid program. With `has_high_weights`, the weights have 64 bits in any program.
+Result<Parameters> parse_parameters(const Program& program, Bytes bytes, bool has_high_weights = false);
 
 Buffer join_parts(std::span<const Bytes> parts);
 

@@ -179,7 +179,7 @@ inline uint32_t get_max_ring_bits(const Program& program) { return program.word_
 struct NodeParameters {
   RingArray weights;  // In the order of ring::ConvolutionShape.
   RingArray bias;
-  // With 64-bit words, the upper 32 bits of each. Otherwise empty.
+  // With 64-bit words, the upper 32 bits of each. Otherwise empty, except for has_wide_weight_shares().
   RingArray high_weights;
   RingArray high_bias;
 };

@@ -4,6 +4,7 @@
 #include "model/bounds.h"
 #include "model/container.h"
 #include "model/model_file.h"
+#include "model/weight_norms.h"
 #include "ring/prg.h"
 #include "ring/range.h"
 
@@ -27,16 +28,18 @@ RingArray draw_masks(const ring::Prg& prg, ring::StreamId stream, size_t word_co
 
 // The low words take the stream `stream`, and the high words the second next one.
 void split_values(const NodeParameters& values, RingArray NodeParameters::*low, RingArray NodeParameters::*high,
-                  const ring::Prg& prg, ring::StreamId stream, NodeParameters& leader, NodeParameters& follower) {
+                  bool is_wide, const ring::Prg& prg, ring::StreamId stream, NodeParameters& leader,
+                  NodeParameters& follower) {
+  const size_t high_word_count = is_wide ? (values.*low).size() : 0;
   leader.*low = draw_masks(prg, stream, (values.*low).size());
-  leader.*high = draw_masks(prg, {stream.gate_index, stream.stream_index + 2}, (values.*high).size());
+  leader.*high = draw_masks(prg, {stream.gate_index, stream.stream_index + 2}, high_word_count);
   follower.*low = RingArray((values.*low).size());
-  follower.*high = RingArray((values.*high).size());
+  follower.*high = RingArray(high_word_count);
   for (size_t index = 0; index < (values.*low).size(); ++index) {
     const uint64_t difference = static_cast<uint64_t>(join_words(values.*low, values.*high, index)) -
                                 static_cast<uint64_t>(join_words(leader.*low, leader.*high, index));
     (follower.*low)[index] = static_cast<uint32_t>(difference);
-    if (!(values.*high).empty()) {
+    if (is_wide) {
       (follower.*high)[index] = static_cast<uint32_t>(difference >> 32);
     }
   }
@@ -54,7 +57,9 @@ Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const 
   TWINFER_RETURN_IF_ERROR(validate_manifest(model.manifest));
   TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(model.manifest));
   TWINFER_RETURN_IF_ERROR(verify_bit_widths(model.manifest.program, model.parameters));
-  // It covers word_bits, so that one seed gives unrelated shares in both widths.
+  TWINFER_RETURN_IF_ERROR(verify_weight_norms(model.manifest.program, model.parameters));
+  const bool has_high_weights = has_wide_weight_shares(model.manifest.program);
+  // It covers word_bits and the declared norms, so that one seed gives unrelated shares in both widths.
   const Digest checksum = compute_model_checksum(model);
   const ring::Prg prg(derive_seed(seed, checksum, "mask"));
   ModelShare leader{nullptr, Party::kLeader, derive_seed(seed, checksum, "salt 0"),
@@ -63,10 +68,10 @@ Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const 
                       Parameters(model.parameters.size())};
   for (TensorIndex index = 0; index < model.parameters.size(); ++index) {
     const NodeParameters& node = model.parameters[index];
-    split_values(node, &NodeParameters::weights, &NodeParameters::high_weights, prg, {index, 0},
+    split_values(node, &NodeParameters::weights, &NodeParameters::high_weights, has_high_weights, prg, {index, 0},
                  leader.parameters[index], follower.parameters[index]);
-    split_values(node, &NodeParameters::bias, &NodeParameters::high_bias, prg, {index, 1}, leader.parameters[index],
-                 follower.parameters[index]);
+    split_values(node, &NodeParameters::bias, &NodeParameters::high_bias, !node.high_bias.empty(), prg, {index, 1},
+                 leader.parameters[index], follower.parameters[index]);
   }
   const std::array digests = {compute_digest(list_body_parts(leader)), compute_digest(list_body_parts(follower))};
   TWINFER_ASSIGN_OR_RETURN(leader.version, create_version(model.manifest, digests));
@@ -92,8 +97,9 @@ Result<ModelShare> parse_share(Bytes file) {
   }
   share.party = static_cast<Party>(body[0]);
   std::ranges::copy(body.subspan(1, share.salt.bytes.size()), share.salt.bytes.begin());
+  const Program& program = share.version->manifest.program;
   TWINFER_ASSIGN_OR_RETURN(share.parameters,
-                           parse_parameters(share.version->manifest.program, body.subspan(kBodyPrefixBytes)));
+                           parse_parameters(program, body.subspan(kBodyPrefixBytes), has_wide_weight_shares(program)));
   return share;
 }
 

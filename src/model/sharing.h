@@ -21,7 +21,7 @@ struct ModelShare {
 
 // Both shares, by party. The shares and the version id are a function of the model and the secret `seed`, so a vendor
 // who keeps the seed can resume a publish. One seed gives unrelated shares for different models.
-// Refuses a model whose declared widths are not proved.
+// Refuses a model whose declared widths or norms are not proved.
 Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const Seed& seed);
 
 Buffer serialize_share(const ModelShare& share);

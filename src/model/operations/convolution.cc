@@ -1,5 +1,6 @@
 #include "model.pb.h"
 #include "model/operations/windows.h"
+#include "model/weight_norms.h"
 
 namespace twinfer::model {
 namespace {
@@ -24,6 +25,9 @@ class ConvolutionDefinition final : public LinearDefinition<Convolution> {
   Status validate_node(const Convolution& convolution, const NodeView& view) const override {
     TWINFER_RETURN_IF_ERROR(check_input_count(view, 1));
     TWINFER_RETURN_IF_ERROR(validate_window(convolution.window));
+    TWINFER_RETURN_IF_ERROR(require_that(convolution.squared_norm_bits <= kMaxSquaredNormBits,
+                                         "squared_norm_bits is {}, above the limit of {}",
+                                         convolution.squared_norm_bits, kMaxSquaredNormBits));
     const uint32_t group_count = convolution.group_count;
     const uint32_t input_channel_count = view.get_input().shape.channel_count;
     const uint32_t channel_count = view.node.shape.channel_count;
@@ -45,11 +49,13 @@ class ConvolutionDefinition final : public LinearDefinition<Convolution> {
   void encode_operation(const Convolution& convolution, wire::ProgramNode& message) const override {
     encode_window(convolution.window, *message.mutable_convolution()->mutable_window());
     message.mutable_convolution()->set_group_count(convolution.group_count);
+    message.mutable_convolution()->set_squared_norm_bits(convolution.squared_norm_bits);
   }
 
   std::optional<Convolution> decode_operation(const wire::ProgramNode& message) const override {
     const auto& fields = message.convolution();
-    return message.has_convolution() ? std::optional(Convolution{decode_window(fields.window()), fields.group_count()})
+    return message.has_convolution() ? std::optional(Convolution{decode_window(fields.window()), fields.group_count(),
+                                                                 fields.squared_norm_bits()})
                                      : std::nullopt;
   }
 
