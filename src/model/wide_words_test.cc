@@ -6,23 +6,10 @@
 #include "model/model_file.h"
 #include "model/sharing.h"
 #include "model/testing/test_models.h"
+#include "model/testing/wide_models.h"
 
 namespace twinfer::model::testing {
 namespace {
-
-CompiledModel widen_words(CompiledModel model) {
-  const auto extend_signs = [](const RingArray& words) {
-    RingArray high_words(words.size());
-    std::ranges::transform(words, high_words.begin(), [](uint32_t word) { return 0U - (word >> 31); });
-    return high_words;
-  };
-  model.manifest.program.word_bits = 64;
-  for (NodeParameters& node : model.parameters) {
-    node.high_weights = extend_signs(node.weights);
-    node.high_bias = extend_signs(node.bias);
-  }
-  return model;
-}
 
 TEST(WideWordsTest, GiveTheResultsOfNarrowWordsAlsoFromAFile) {
   for (uint64_t seed = 0; seed < 400; ++seed) {

@@ -13,33 +13,40 @@ DealerWeightMask::DealerWeightMask(const Plan& plan, const Seed& leader_seed, co
     layers_.push_back({model::get_convolution_shape(plan.program, plan.weight_layers[index].node_index),
                        plan.layout->weight_ring_bits[index]});
     if (use == WeightUse::kRepeated) {
-      layers_.back().weights = load_layer(index);
+      visit_word_type(plan.word_bits, [&]<typename Word>(Word) {
+        std::get<std::shared_ptr<const ring::BasicConvolution<Word>>>(layers_.back().weights) = load_layer<Word>(index);
+      });
     }
   }
 }
 
-std::shared_ptr<const ring::Convolution> DealerWeightMask::load_layer(size_t layer_index) const {
+template <ring::RingWord Word>
+std::shared_ptr<const ring::BasicConvolution<Word>> DealerWeightMask::load_layer(size_t layer_index) const {
   const Layer& layer = layers_[layer_index];
-  if (layer.weights) {
-    return layer.weights;
+  if (const auto& stored = std::get<std::shared_ptr<const ring::BasicConvolution<Word>>>(layer.weights)) {
+    return stored;
   }
-  auto weights = std::make_shared<ring::Convolution>(layer.shape, ring::select_algorithm(layer.shape, layer.ring_bits));
-  const ring::StreamId stream = get_weight_mask_stream(layer_index);
+  auto weights = std::make_shared<ring::BasicConvolution<Word>>(create_convolution<Word>(layer.shape, layer.ring_bits));
   visit_pieces({0, count_blocks(layer.shape.get_weight_count())}, [&](ring::Range piece, ring::Range) {
     const size_t first_index = get_block_elements(piece).begin;
-    PieceWords difference;
-    PieceWords share;
-    leader_prg_.fill_words(stream, first_index, difference.get_blocks(piece));
-    follower_prg_.fill_words(stream, first_index, share.get_blocks(piece));
-    ring::multiply_add(share.get_blocks(piece), ring::kMinusOne, difference.get_blocks(piece));
+    BasicPieceWords<Word> difference;
+    BasicPieceWords<Word> share;
+    expand_weight_mask(leader_prg_, layer_index, first_index, difference.get_blocks(piece));
+    expand_weight_mask(follower_prg_, layer_index, first_index, share.get_blocks(piece));
+    ring::multiply_add(share.get_blocks(piece), ~Word{0}, difference.get_blocks(piece));
     weights->write_weights(first_index, difference.get_blocks(piece));
   });
   return weights;
 }
 
+template std::shared_ptr<const ring::Convolution> DealerWeightMask::load_layer(size_t) const;
+template std::shared_ptr<const ring::WideConvolution> DealerWeightMask::load_layer(size_t) const;
+
 bool DealerWeightMask::has_intact_layers() const {
-  return std::ranges::all_of(layers_,
-                             [](const Layer& layer) { return !layer.weights || layer.weights->has_intact_weights(); });
+  return std::ranges::all_of(layers_, [](const Layer& layer) {
+    return std::apply([](const auto&... weights) { return ((!weights || weights->has_intact_weights()) && ...); },
+                      layer.weights);
+  });
 }
 
 struct BundleGenerator::State {
@@ -55,7 +62,7 @@ BundleGenerator::BundleGenerator(std::shared_ptr<const Plan> plan, std::shared_p
     : state_(new State{plan,
                        weight_mask,
                        {*weight_mask, ring::Prg(seeded_party_seed), ring::Prg(corrected_party_seed), corrected_party,
-                        TensorStore(plan->layout->dealer_buffers)}}) {}
+                        TensorStore(plan->layout->dealer_buffers, plan->word_bits)}}) {}
 
 BundleGenerator::~BundleGenerator() = default;
 

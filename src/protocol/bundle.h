@@ -5,6 +5,7 @@
 
 #include <array>
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "base/buffer.h"
@@ -34,7 +35,9 @@ class DealerWeightMask {
   DealerWeightMask(const Plan& plan, const Seed& leader_seed, const Seed& follower_seed, WeightUse use);
 
   // With kRepeated, the constructor expands every layer. With kOnce, each call expands its layer and stores nothing.
-  std::shared_ptr<const ring::Convolution> load_layer(size_t layer_index) const;
+  // Word has the plan's word_bits.
+  template <ring::RingWord Word = uint32_t>
+  std::shared_ptr<const ring::BasicConvolution<Word>> load_layer(size_t layer_index) const;
   // Whether the stored layers still have their checksums.
   bool has_intact_layers() const;
 
@@ -42,7 +45,8 @@ class DealerWeightMask {
   struct Layer {
     ring::ConvolutionShape shape;
     unsigned ring_bits = 0;
-    std::shared_ptr<const ring::Convolution> weights;
+    // At most one is set.
+    std::tuple<std::shared_ptr<const ring::Convolution>, std::shared_ptr<const ring::WideConvolution>> weights;
   };
 
   ring::Prg leader_prg_;

@@ -14,7 +14,17 @@
 namespace twinfer::protocol {
 
 // The products that a party computes for one convolution. See steps/convolution_step.h.
-constexpr size_t count_products(unsigned ring_bits) { return ring_bits < 32 ? 1 : 2; }
+constexpr size_t count_products(unsigned ring_bits, unsigned word_bits) { return ring_bits < word_bits ? 1 : 2; }
+
+// Without weights, and exact in the low `ring_bits` bits.
+template <ring::RingWord Word>
+ring::BasicConvolution<Word> create_convolution(const ring::ConvolutionShape& shape, unsigned ring_bits) {
+  if constexpr (ring::kWordBits<Word> == 32) {
+    return {shape, ring::select_algorithm(shape, std::min(ring_bits, 32U))};
+  } else {
+    return {shape, ring::Algorithm::kDirect, ring_bits};
+  }
+}
 
 struct PartyState {
   const PartyModel& model;

@@ -1,5 +1,7 @@
 #include "protocol/material.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "ring/elementwise.h"
 
@@ -7,9 +9,11 @@ namespace twinfer::protocol {
 
 Material append_material(ByRole<std::vector<size_t>>& chunk_byte_counts, size_t block_count,
                          ByRole<size_t> bytes_per_block) {
-  const size_t piece_bytes = std::ranges::max(bytes_per_block) * kMaxPieceBlockCount;
-  TWINFER_CHECK(piece_bytes > 0 && piece_bytes <= kMaxChunkBytes);
-  const Material material{chunk_byte_counts[kRole1].size(), kMaxChunkBytes / piece_bytes * kMaxPieceBlockCount,
+  const size_t block_bytes = std::ranges::max(bytes_per_block);
+  TWINFER_CHECK(block_bytes > 0 && block_bytes <= kMaxChunkBytes);
+  const size_t fitting_block_count = kMaxChunkBytes / block_bytes;
+  const size_t piece_block_count = std::min(std::bit_floor(fitting_block_count), kMaxPieceBlockCount);
+  const Material material{chunk_byte_counts[kRole1].size(), fitting_block_count / piece_block_count * piece_block_count,
                           block_count, bytes_per_block};
   for (const Role role : kRoles) {
     TWINFER_CHECK(chunk_byte_counts[role].size() == (bytes_per_block[role] == 0 ? 0 : material.first_chunk_index));

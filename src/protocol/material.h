@@ -20,11 +20,11 @@ inline constexpr size_t kMaxChunkBytes = size_t{1} << 20;
 inline constexpr size_t kMaxPieceBlockCount = 16;
 
 // Calls `visit(piece, relative_piece)` for the pieces of `blocks`. `relative_piece` counts from `blocks.begin`. Pieces
-// end at multiples of kMaxPieceBlockCount.
+// end at multiples of `piece_block_count`, which divides kMaxPieceBlockCount.
 template <typename Visitor>
-void visit_pieces(ring::Range blocks, const Visitor& visit) {
+void visit_pieces(ring::Range blocks, const Visitor& visit, size_t piece_block_count = kMaxPieceBlockCount) {
   for (size_t begin = blocks.begin; begin < blocks.end;) {
-    const size_t end = std::min(blocks.end, (begin / kMaxPieceBlockCount + 1) * kMaxPieceBlockCount);
+    const size_t end = std::min(blocks.end, (begin / piece_block_count + 1) * piece_block_count);
     visit(ring::Range{begin, end}, ring::Range{begin - blocks.begin, end - blocks.begin});
     begin = end;
   }
@@ -37,6 +37,8 @@ struct Material {
   size_t blocks_per_chunk = 0;
   size_t block_count = 0;
   ByRole<size_t> bytes_per_block{};  // 0 for a role that has no chunks.
+
+  size_t get_piece_block_count() const { return std::min(blocks_per_chunk, kMaxPieceBlockCount); }
 };
 
 // Appends the material's chunks to `chunk_byte_counts`.

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "protocol/ot_gates/halves.h"
 #include "protocol/tensor_store.h"
 #include "ring/elementwise.h"
 
@@ -19,14 +20,15 @@ ChunkStore allocate_chunks(Role role, const std::vector<size_t>& byte_counts) {
 }
 
 // Packs `values`, which start at the material's block `first_block_index`. The last block is padded with zeros.
-void pack_values(std::span<const uint32_t> values, unsigned bit_count, ChunkStore& chunks, const Material& material,
+template <ring::RingWord Word>
+void pack_values(std::span<const Word> values, unsigned bit_count, ChunkStore& chunks, const Material& material,
                  size_t first_block_index, ring::ChecksumBalance& checksum) {
   const ring::Range blocks{first_block_index, first_block_index + count_blocks(values.size())};
   TWINFER_CHECK(values.size() % ring::kBlockElementCount == 0 || blocks.end == material.block_count);
   visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
-    PieceWords words;
-    const std::span<uint32_t> padded = words.get_blocks(piece);
-    const std::span<const uint32_t> rest = values.subspan(get_block_elements(relative_piece).begin);
+    BasicPieceWords<Word> words;
+    const std::span<Word> padded = words.get_blocks(piece);
+    const std::span<const Word> rest = values.subspan(get_block_elements(relative_piece).begin);
     std::fill(std::copy_n(rest.begin(), std::min(rest.size(), padded.size()), padded.begin()), padded.end(), 0);
     ring::pack_bits(padded, bit_count, chunks.get_piece(material, piece));
     checksum.add_values(chunks.get_piece(material, piece));
@@ -102,34 +104,82 @@ struct BundleDraft::State {
     }
   }
 
-  // Calls `store(slot, planes)` for the location of an OT block.
-  template <typename Store>
-  void store_ot_block(Role receiver_role, size_t ot_block_index, const Store& store) {
-    Direction& direction = directions[receiver_role];
-    TWINFER_CHECK(ot_block_index < direction.is_stored.size() &&
-                  !std::exchange(direction.is_stored[ot_block_index], 1));
+  struct OtLocation {
+    const OtRange& range;
+    size_t block_index = 0;
+    const OtSlot& slot;
+  };
+
+  OtLocation locate_ot_block(Role receiver_role, size_t ot_block_index) const {
+    const Direction& direction = directions[receiver_role];
+    TWINFER_CHECK(ot_block_index < direction.is_stored.size());
     const OtRange& range = *std::ranges::upper_bound(direction.ranges, ot_block_index, {}, &OtRange::end_index);
     const PadRecord& record = *range.record;
     const std::vector<size_t>& slot_indexes = record.gate->get_slot_indexes(record.get_side(receiver_role));
     const size_t index = ot_block_index + count_record_ot_blocks(record, receiver_role) - range.end_index;
-    const size_t block_index = index / slot_indexes.size();
-    const OtSlot& slot = record.gate->get_slots(record.get_side(role))[slot_indexes[index % slot_indexes.size()]];
-    const MutableBytes planes = range.chunks->get_piece(record.pads, {block_index, block_index + 1});
+    return {range, index / slot_indexes.size(),
+            record.gate->get_slots(record.get_side(role))[slot_indexes[index % slot_indexes.size()]]};
+  }
+
+  // Calls `store(slot, planes)` for the location of an OT block.
+  template <typename Store>
+  void store_ot_block(Role receiver_role, size_t ot_block_index, const Store& store) {
+    const auto [range, block_index, slot] = locate_ot_block(receiver_role, ot_block_index);
+    TWINFER_CHECK(!std::exchange(directions[receiver_role].is_stored[ot_block_index], 1));
+    const MutableBytes planes = range.chunks->get_piece(range.record->pads, {block_index, block_index + 1});
     store(slot, planes);
     checksum.add_checksum(slot.compute_checksum(receiver_role == role, planes));
   }
 
-  void add_to_product(const ProductRecord& product, size_t first_block_index, std::span<uint32_t> addend) {
-    visit_pieces({first_block_index, first_block_index + count_blocks(addend.size())},
-                 [&](ring::Range piece, ring::Range relative_piece) {
-                   PieceWords words;
-                   const std::span<uint32_t> share = words.get_blocks(piece);
-                   ring::unpack_bits(chunks.get_piece(product.share, piece), product.ring_bits, share);
-                   checksum.subtract_values(chunks.get_piece(product.share, piece));
-                   ring::multiply_add(select_units(addend, relative_piece, ring::kBlockElementCount), 1, share);
-                   ring::pack_bits(share, product.ring_bits, chunks.get_piece(product.share, piece));
-                   checksum.add_values(chunks.get_piece(product.share, piece));
-                 });
+  template <ring::RingWord Word>
+  void store_mask(size_t opening_index, size_t first_element_index, std::span<const Word> mask) {
+    const OpeningRecord& opening = layout->openings[opening_index];
+    pack_values(mask, opening.ring_bits, chunks, opening.mask, get_block_index(first_element_index), checksum);
+    missing_block_count -= count_blocks(mask.size());
+  }
+
+  template <ring::RingWord Word>
+  void store_product(uint32_t weight_layer, size_t first_element_index, std::span<const Word> share,
+                     std::span<const uint32_t> guard_bits) {
+    TWINFER_CHECK(share.size() == guard_bits.size());
+    const ProductRecord& product = layout->products[weight_layer];
+    TWINFER_CHECK(!product.sum_layer);
+    pack_values(share, product.ring_bits, chunks, product.share, get_block_index(first_element_index), checksum);
+    if (product.guard_bits) {
+      pack_values(guard_bits, 1, chunks, *product.guard_bits, get_block_index(first_element_index), checksum);
+    }
+    for (const GuardRecord& guard :
+         std::span(std::ranges::lower_bound(layout->guards, weight_layer, {}, &GuardRecord::weight_layer),
+                   std::ranges::upper_bound(layout->guards, weight_layer, {}, &GuardRecord::weight_layer))) {
+      const ring::Range elements =
+          get_block_elements({guard.first_block_index, guard.first_block_index + guard.guard_bits.block_count});
+      const size_t begin = std::max(elements.begin, first_element_index);
+      const size_t end = std::min(elements.end, first_element_index + guard_bits.size());
+      if (begin < end) {
+        pack_values(guard_bits.subspan(begin - first_element_index, end - begin), 1, guard_chunks, guard.guard_bits,
+                    get_block_index(begin - elements.begin), checksum);
+      }
+    }
+    missing_block_count -= count_blocks(share.size());
+  }
+
+  // `halves` is a gate's output in the product's ring.
+  void add_to_product(const ProductRecord& product, size_t first_block_index, std::span<const uint32_t> halves) {
+    const size_t half_count = count_halves(product.ring_bits);
+    visit_word_type(32 * half_count, [&]<typename Word>(Word) {
+      const ring::Range blocks{first_block_index, first_block_index + count_blocks(halves.size()) / half_count};
+      visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
+        std::array<BasicPieceWords<Word>, 2> words;
+        const std::span<Word> share = words[0].get_blocks(piece);
+        const std::span<Word> addend = words[1].get_blocks(piece);
+        join_halves(select_units(halves, relative_piece, half_count * ring::kBlockElementCount), addend);
+        ring::unpack_bits(chunks.get_piece(product.share, piece), product.ring_bits, share);
+        checksum.subtract_values(chunks.get_piece(product.share, piece));
+        ring::multiply_add(addend, 1, share);
+        ring::pack_bits(share, product.ring_bits, chunks.get_piece(product.share, piece));
+        checksum.add_values(chunks.get_piece(product.share, piece));
+      });
+    });
   }
 
   std::shared_ptr<const PairBundleLayout> layout;
@@ -153,13 +203,17 @@ BundleDraft::~BundleDraft() = default;
 const PairBundleLayout& BundleDraft::get_layout() const { return *state_->layout; }
 Role BundleDraft::get_role() const { return state_->role; }
 
-void BundleDraft::store_sender_pads(size_t ot_block_index, OtBlockWords pads_0, OtBlockWords pads_1) {
+size_t BundleDraft::get_pad_word_count(Role receiver_role, size_t ot_block_index) const {
+  return state_->locate_ot_block(receiver_role, ot_block_index).slot.get_pad_word_count();
+}
+
+void BundleDraft::store_sender_pads(size_t ot_block_index, OtBlockPads pads_0, OtBlockPads pads_1) {
   state_->store_ot_block(get_other_role(get_role()), ot_block_index, [&](const OtSlot& slot, MutableBytes planes) {
     slot.store_sender_pads(pads_0, pads_1, planes);
   });
 }
 
-void BundleDraft::store_receiver_pads(size_t ot_block_index, OtBlockWords choices, OtBlockWords pads) {
+void BundleDraft::store_receiver_pads(size_t ot_block_index, OtBlockWords choices, OtBlockPads pads) {
   state_->store_ot_block(get_role(), ot_block_index, [&](const OtSlot& slot, MutableBytes planes) {
     slot.store_receiver_pads(choices, pads, planes);
   });
@@ -173,37 +227,21 @@ void BundleDraft::accept_pads() {
 }
 
 void BundleDraft::store_mask(size_t opening_index, size_t first_element_index, std::span<const uint32_t> mask) {
-  const OpeningRecord& opening = get_layout().openings[opening_index];
-  pack_values(mask, opening.ring_bits, state_->chunks, opening.mask, get_block_index(first_element_index),
-              state_->checksum);
-  state_->missing_block_count -= count_blocks(mask.size());
+  state_->store_mask(opening_index, first_element_index, mask);
+}
+
+void BundleDraft::store_wide_mask(size_t opening_index, size_t first_element_index, std::span<const uint64_t> mask) {
+  state_->store_mask(opening_index, first_element_index, mask);
 }
 
 void BundleDraft::store_product(uint32_t weight_layer, size_t first_element_index, std::span<const uint32_t> share,
                                 std::span<const uint32_t> guard_bits) {
-  TWINFER_CHECK(share.size() == guard_bits.size());
-  const ProductRecord& product = get_layout().products[weight_layer];
-  TWINFER_CHECK(!product.sum_layer);
-  pack_values(share, product.ring_bits, state_->chunks, product.share, get_block_index(first_element_index),
-              state_->checksum);
-  if (product.guard_bits) {
-    pack_values(guard_bits, 1, state_->chunks, *product.guard_bits, get_block_index(first_element_index),
-                state_->checksum);
-  }
-  const std::vector<GuardRecord>& guards = get_layout().guards;
-  for (const GuardRecord& guard :
-       std::span(std::ranges::lower_bound(guards, weight_layer, {}, &GuardRecord::weight_layer),
-                 std::ranges::upper_bound(guards, weight_layer, {}, &GuardRecord::weight_layer))) {
-    const ring::Range elements =
-        get_block_elements({guard.first_block_index, guard.first_block_index + guard.guard_bits.block_count});
-    const size_t begin = std::max(elements.begin, first_element_index);
-    const size_t end = std::min(elements.end, first_element_index + guard_bits.size());
-    if (begin < end) {
-      pack_values(guard_bits.subspan(begin - first_element_index, end - begin), 1, state_->guard_chunks,
-                  guard.guard_bits, get_block_index(begin - elements.begin), state_->checksum);
-    }
-  }
-  state_->missing_block_count -= count_blocks(share.size());
+  state_->store_product(weight_layer, first_element_index, share, guard_bits);
+}
+
+void BundleDraft::store_wide_product(uint32_t weight_layer, size_t first_element_index, std::span<const uint64_t> share,
+                                     std::span<const uint32_t> guard_bits) {
+  state_->store_product(weight_layer, first_element_index, share, guard_bits);
 }
 
 void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::Range blocks, Bytes received,
@@ -224,7 +262,7 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
   ChunkStore& guard_chunks = state_->guard_chunks;
   visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
     PieceWords guard_bits;
-    PieceWords product;
+    PieceHalves product;
     OtGateTile tile = gate.select_tile(side, round_index, piece, relative_piece, guard.gate_state, received, message);
     tile.pads = guard_chunks.get_piece(record.ots.pads, piece);
     if (round_index == side) {
@@ -234,7 +272,7 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
       tile.input = guard_bits.get_blocks(piece);
     }
     if (round_index == gate.get_last_round_index(side)) {
-      tile.output = product.get_blocks(piece);
+      tile.output = product.get_blocks(piece, gate.count_output_halves());
     }
     state_->checksum.update_state(tile.state, round_index == side, !tile.output.empty(),
                                   [&] { gate.evaluate_round(side, round_index, tile); });

@@ -93,10 +93,12 @@ class BundleDraft {
   const PairBundleLayout& get_layout() const;
   Role get_role() const;
 
-  // Each takes every `ot_block_index` below count_ot_blocks() of its direction exactly once. A pad is 32 bits of the
-  // OT's hash. The receiver's pad equals pads_0 or pads_1, as bit 0 of its word in `choices` selects.
-  void store_sender_pads(size_t ot_block_index, OtBlockWords pads_0, OtBlockWords pads_1);
-  void store_receiver_pads(size_t ot_block_index, OtBlockWords choices, OtBlockWords pads);
+  // The 32-bit words that a gate takes from each pad of an OT block.
+  size_t get_pad_word_count(Role receiver_role, size_t ot_block_index) const;
+  // Each takes every `ot_block_index` below count_ot_blocks() of its direction exactly once. The receiver's pad equals
+  // pads_0 or pads_1, as bit 0 of its word in `choices` selects.
+  void store_sender_pads(size_t ot_block_index, OtBlockPads pads_0, OtBlockPads pads_1);
+  void store_receiver_pads(size_t ot_block_index, OtBlockWords choices, OtBlockPads pads);
   // Declares that all OTs are stored and have passed their checks. Until then nothing reads them.
   void accept_pads();
 
@@ -106,6 +108,10 @@ class BundleDraft {
   void store_mask(size_t opening_index, size_t first_element_index, std::span<const uint32_t> mask);
   void store_product(uint32_t weight_layer, size_t first_element_index, std::span<const uint32_t> share,
                      std::span<const uint32_t> guard_bits);
+  // The same, also for rings of more than 32 bits.
+  void store_wide_mask(size_t opening_index, size_t first_element_index, std::span<const uint64_t> mask);
+  void store_wide_product(uint32_t weight_layer, size_t first_element_index, std::span<const uint64_t> share,
+                          std::span<const uint32_t> guard_bits);
 
   // One round of a guard record's gate, on `blocks` of that record. Requires that every block is stored. A party's
   // last round adds its share of m_0 m_1 to C_i, and wipes the OTs. Aborts if a round runs twice.

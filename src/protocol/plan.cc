@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/bounds.h"
 #include "protocol/lowering/lowering.h"
 #include "protocol/plan_memory.h"
 #include "protocol/steps/local_steps.h"
@@ -9,9 +10,13 @@
 namespace twinfer::protocol {
 namespace {
 
-std::shared_ptr<const Plan> lower_program(model::Program source, Mode mode, const LinkProfile& link,
-                                          size_t expression_bytes) {
-  LoweringContext context{analyze_program(source), PlanBuilder(std::move(source), mode, link)};
+unsigned select_word_bits(const ProgramAnalysis& analysis) {
+  return std::ranges::max(analysis.widths, {}, &TensorWidths::ring_bits).ring_bits > 32 ? 64 : 32;
+}
+
+std::shared_ptr<const Plan> lower_program(model::Program source, const ProgramAnalysis& analysis, Mode mode,
+                                          const LinkProfile& link, size_t expression_bytes) {
+  LoweringContext context{analysis, PlanBuilder(std::move(source), mode, link, select_word_bits(analysis))};
   PlanBuilder& builder = context.builder;
   const model::Program& program = builder.get_program();
   context.values.resize(program.nodes.size());
@@ -53,13 +58,16 @@ Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mod
                                                 const LinkProfile& link) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
   TWINFER_RETURN_IF_ERROR(check_operations(program));
-  if (program.word_bits != 32) {
-    return make_error(ErrorCode::kInvalidArgument, "the program has {}-bit words, and the gates take only 32",
-                      program.word_bits);
+  const ProgramAnalysis analysis = analyze_program(program);
+  // A client's shares have 32 bits, and the extension to a wider ring needs a spare one.
+  if (select_word_bits(analysis) > 32 &&
+      model::count_level_bits(std::get<model::Input>(program.nodes[0].operation)) > 31) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the input has more than 2^31 values, which rings of more than 32 bits do not allow");
   }
   const PlanMemoryBound bound = bound_plan_memory(program);
   TWINFER_RETURN_IF_ERROR(check_plan_memory(bound.total_bytes, max_memory_bytes));
-  return lower_program(std::move(program), mode, link, bound.expression_bytes);
+  return lower_program(std::move(program), analysis, mode, link, bound.expression_bytes);
 }
 
 }  // namespace twinfer::protocol

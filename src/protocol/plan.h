@@ -97,6 +97,8 @@ struct PairBundleLayout;
 struct Plan {
   model::Program program;
   Mode mode = Mode::kDealer;
+  // Of all shares in memory: 64 if a ring has more than 32 bits, and otherwise 32, whatever the program allows.
+  unsigned word_bits = 32;
   LinkProfile link;  // That the gates were chosen for.
   // In topological order, and by due depth. A scan is complete when every unit of every stage is.
   std::vector<Stage> stages;

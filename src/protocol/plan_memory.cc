@@ -23,9 +23,11 @@ PlanMemoryBound bound_plan_memory(const model::Program& program) {
   size_t stage_bytes = 0;
   for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
     const model::Node& node = program.nodes[index];
-    const NodeSize size = visit_lowering(node, [&](const auto& lowering, const auto& operation) {
+    NodeSize size = visit_lowering(node, [&](const auto& lowering, const auto& operation) {
       return lowering.bound_size(operation, {program, index, values});
     });
+    // A wide gate may store twice as much.
+    size.chunk_count *= program.word_bits / 32;
     const size_t name_bytes = 2 * node.name.size();
     stage_bytes += kMaxLocalStageCount * (1 + node.inputs.size()) * (kStageBytes + name_bytes) +
                    size.gate_count *

@@ -9,6 +9,7 @@
 #include "model/bounds.h"
 #include "model/model_file.h"
 #include "model/testing/test_models.h"
+#include "model/testing/wide_models.h"
 #include "protocol/pair_bundle.h"
 #include "protocol/testing/lazy_evaluation.h"
 
@@ -122,11 +123,53 @@ TEST_P(PlanModeTest, NarrowInputOfAnotherPoolOrOfAnOutputIsClampedFirst) {
   }
 }
 
-TEST(PlanWordsTest, AProgramWithWideWordsIsRefused) {
-  model::Program program = model::testing::build_tiny_model(0).manifest.program;
-  program.word_bits = 64;
-  EXPECT_EQ(create_plan(program, Mode::kDealer).get_error().message,
-            "the program has 64-bit words, and the gates take only 32");
+TEST_P(PlanModeTest, RandomGraphsWithWideRingsEqualThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    expect_exact_result(
+        model::testing::widen_rings(model::testing::build_random_model(seed, {.has_gathers = seed % 2 == 0}),
+                                    33 + seed % 24, seed),
+        seed);
+  }
+}
+
+TEST_P(PlanModeTest, WideTensorsOfSeveralChunksEqualThePlaintextEvaluation) {
+  model::CompiledModel model = model::testing::set_clips(model::testing::build_residual_model(1, 64, 32), false);
+  expect_exact_result(model::testing::widen_rings(std::move(model), 38, 1), 1);
+}
+
+// The first output clamps. The second only shifts, and takes the accumulator's guard bits with OTs.
+TEST_P(PlanModeTest, AccumulatorsAbove32BitsEqualThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    model::CompiledModel model = model::testing::widen_words(model::testing::build_tiny_model(seed));
+    model::Program& program = model.manifest.program;
+    const ring::Shape shape = program.nodes[1].shape;
+    program.nodes.resize(2);
+    program.nodes.push_back({"scale", model::WeightedSum{{-(1 << 30) - 1}, -7}, {1}, shape});
+    program.nodes.push_back({"clamp", model::Requantize{0, 33, 12, -2048}, {2}, shape});
+    program.nodes.push_back({"shift", model::Requantize{55, 34, 20, -(1 << 19), false, false, true}, {2}, shape});
+    program.outputs = {{3}, {4}};
+    model.parameters.resize(2);
+    model.parameters.resize(program.nodes.size());
+    ASSERT_TRUE(model::assign_bit_widths(program, model.parameters).is_ok());
+    EXPECT_EQ((*create_plan(program, GetParam()))->word_bits, 64U);
+    expect_exact_result(model, seed);
+  }
+}
+
+TEST_P(PlanModeTest, WideWordsChangeNoPlanWhoseRingsHave32Bits) {
+  const model::CompiledModel wide = model::testing::widen_words(model::testing::build_residual_model(1));
+  EXPECT_EQ((*create_plan(wide.manifest.program, GetParam()))->digest,
+            (*create_plan(model::testing::build_residual_model(1).manifest.program, GetParam()))->digest);
+  expect_exact_result(wide, 1);
+}
+
+TEST(PlanTest, AnInputOf32BitsIsRefusedBeforeAWideRing) {
+  const model::Program program{
+      {{"input", model::Input{-(1 << 30), 1 << 30}, {}, {}}, {"relu", model::Requantize{40, 20, 10}, {0}, {}}},
+      {{1, 32}},
+      model::Conversion::kTable,
+      64};
+  EXPECT_THAT(create_plan(program), IsError(ErrorCode::kInvalidArgument, "more than 2^31 values"));
 }
 
 TEST(PlanTest, ModelFileKeepsHasNarrowInputAndItsProofIsTight) {

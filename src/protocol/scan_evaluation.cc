@@ -22,9 +22,12 @@ ScanEvaluation::ScanEvaluation(std::shared_ptr<const PartyModel> model, std::sha
                          weights,
                          {*model, *weights, ring::Prg(bundle.seed), bundle.role,
                           ChunkStore(bundle.role, std::move(bundle.chunks), std::move(bundle.checksums)),
-                          TensorStore(plan.layout->party_buffers), RangeSum(range_key)}});
-  std::ranges::copy(input_share, state_->party.tensors.get_buffer(plan.layout->input_buffer).begin());
-  state_->party.tensors.get_tensor_checksum(plan.layout->input_buffer).add_values(input_share);
+                          TensorStore(plan.layout->party_buffers, plan.word_bits), RangeSum(range_key)}});
+  visit_word_type(plan.word_bits, [&]<typename Word>(Word) {
+    const std::span<Word> input = state_->party.tensors.get_buffer<Word>(plan.layout->input_buffer);
+    std::ranges::copy(input_share, input.begin());
+    state_->party.tensors.get_tensor_checksum(plan.layout->input_buffer).add_values(input);
+  });
 }
 
 ScanEvaluation::~ScanEvaluation() = default;
@@ -53,10 +56,12 @@ RingArray ScanEvaluation::get_output_share() const {
   for (size_t index = 0; index < plan.program.outputs.size(); ++index) {
     const model::Output& output = plan.program.outputs[index];
     const uint32_t ring_mask = UINT32_MAX >> (32 - output.ring_bits);
-    const std::span<const uint32_t> values = state_->party.tensors.get_buffer(plan.layout->output_buffers[index]);
-    for (const uint32_t value : values.first(plan.program.nodes[output.tensor].shape.get_element_count())) {
-      *position++ = value & ring_mask;
-    }
+    visit_word_type(plan.word_bits, [&]<typename Word>(Word) {
+      const std::span<const Word> values = state_->party.tensors.get_buffer<Word>(plan.layout->output_buffers[index]);
+      for (const Word value : values.first(plan.program.nodes[output.tensor].shape.get_element_count())) {
+        *position++ = value & ring_mask;
+      }
+    });
     state_->party.tensors.check_buffer(plan.layout->output_buffers[index]);
   }
   state_->party.range_sum.write_words(std::span(share).last<kRangeSumWordCount>());

@@ -6,21 +6,23 @@
 
 namespace twinfer::protocol {
 
-TensorStore::TensorStore(const std::vector<BufferDeclaration>& declarations) : slots_(declarations.size()) {
+TensorStore::TensorStore(const std::vector<BufferDeclaration>& declarations, unsigned word_bits)
+    : word_bytes_(word_bits / 8), slots_(declarations.size()) {
   for (size_t index = 0; index < slots_.size(); ++index) {
-    slots_[index].word_count = declarations[index].word_count;
+    slots_[index].byte_count = declarations[index].word_count * word_bytes_;
     slots_[index].remaining_use_count = declarations[index].use_count;
   }
 }
 
-std::span<uint32_t> TensorStore::get_buffer(BufferIndex index) {
+MutableBytes TensorStore::get_bytes(BufferIndex index) {
   Slot& slot = slots_[index];
-  std::call_once(slot.allocation, [&slot] {
-    slot.words = RingArray(slot.word_count);
-    std::fill(slot.words.end() - std::min(slot.word_count, ring::kBlockElementCount), slot.words.end(), 0);
+  std::call_once(slot.allocation, [&] {
+    slot.bytes = Buffer(slot.byte_count);
+    std::fill(slot.bytes.end() - std::min(slot.byte_count, ring::kBlockElementCount * word_bytes_), slot.bytes.end(),
+              0);
   });
-  TWINFER_CHECK(slot.words.size() == slot.word_count);
-  return slot.words;
+  TWINFER_CHECK(slot.bytes.size() == slot.byte_count);
+  return slot.bytes;
 }
 
 void TensorStore::finish_uses(BufferIndex index, size_t use_count) {
@@ -29,13 +31,14 @@ void TensorStore::finish_uses(BufferIndex index, size_t use_count) {
   TWINFER_CHECK(previous_count >= use_count);
   if (previous_count == use_count) {
     check_buffer(index);
-    slot.words = {};
+    slot.bytes = {};
   }
 }
 
 void TensorStore::check_buffer(BufferIndex index) {
-  const Slot& slot = slots_[index];
-  if (slot.checksum.get_balance() != (slot.is_tensor ? ring::compute_checksum(slot.words) : 0)) {
+  Slot& slot = slots_[index];
+  const auto sum_words = [&]<typename Word>(Word) { return ring::compute_checksum(view_words<Word>(slot.bytes)); };
+  if (slot.checksum.get_balance() != (slot.is_tensor ? visit_word_type(8 * word_bytes_, sum_words) : 0)) {
     has_mismatch_ = true;
   }
 }

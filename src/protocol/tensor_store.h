@@ -9,10 +9,12 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/check.h"
 #include "protocol/material.h"
 #include "ring/bit_packing.h"
 #include "ring/checksum_balance.h"
 #include "ring/range.h"
+#include "ring/word.h"
 
 namespace twinfer::protocol {
 
@@ -37,23 +39,39 @@ std::span<T> select_units(std::span<T> values, ring::Range units, size_t unit_si
   return values.subspan(units.begin * unit_size, units.get_size() * unit_size);
 }
 
-struct alignas(64) PieceWords {
-  std::array<uint32_t, kMaxPieceBlockCount * ring::kBlockElementCount> words;
+template <ring::RingWord Word>
+struct alignas(64) BasicPieceWords {
+  std::array<Word, kMaxPieceBlockCount * ring::kBlockElementCount> words;
 
-  std::span<uint32_t> get_blocks(ring::Range piece) {
+  std::span<Word> get_blocks(ring::Range piece) {
     return std::span(words).first(piece.get_size() * ring::kBlockElementCount);
   }
 };
 
+using PieceWords = BasicPieceWords<uint32_t>;
+
+// Returns visit(Word()) for the words of `word_bits` bits.
+template <typename Visitor>
+decltype(auto) visit_word_type(unsigned word_bits, const Visitor& visit) {
+  return word_bits == 64 ? visit(uint64_t{}) : visit(uint32_t{});
+}
+
 // Allocates a buffer at its first access and wipes it after its declared number of uses. Thread-safe.
 class TensorStore {
  public:
-  explicit TensorStore(const std::vector<BufferDeclaration>& declarations);
+  // All buffers have words of `word_bits` bits.
+  explicit TensorStore(const std::vector<BufferDeclaration>& declarations, unsigned word_bits = 32);
 
   // A new buffer is uninitialized, except for zeros in its last block, which holds a tensor's padding.
-  std::span<uint32_t> get_buffer(BufferIndex index);
-  std::span<uint32_t> get_blocks(BufferIndex index, ring::Range blocks) {
-    return select_units(get_buffer(index), blocks, ring::kBlockElementCount);
+  MutableBytes get_bytes(BufferIndex index);
+  template <ring::RingWord Word>
+  std::span<Word> get_buffer(BufferIndex index) {
+    TWINFER_CHECK(sizeof(Word) == word_bytes_);
+    return view_words<Word>(get_bytes(index));
+  }
+  template <ring::RingWord Word>
+  std::span<Word> get_blocks(BufferIndex index, ring::Range blocks) {
+    return select_units(get_buffer<Word>(index), blocks, ring::kBlockElementCount);
   }
   void finish_uses(BufferIndex index, size_t use_count);
 
@@ -76,14 +94,20 @@ class TensorStore {
 
  private:
   struct Slot {
-    size_t word_count = 0;
+    size_t byte_count = 0;
     std::atomic<size_t> remaining_use_count = 0;
     std::once_flag allocation;
-    RingArray words;
+    Buffer bytes;
     ring::ChecksumBalance checksum;
     std::atomic<bool> is_tensor = false;
   };
 
+  template <ring::RingWord Word>
+  static std::span<Word> view_words(MutableBytes bytes) {
+    return {reinterpret_cast<Word*>(bytes.data()), bytes.size() / sizeof(Word)};
+  }
+
+  size_t word_bytes_;
   std::vector<Slot> slots_;
   std::atomic<bool> has_mismatch_ = false;
 };

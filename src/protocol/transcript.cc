@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/layout.h"
 #include "protocol/role.h"
 #include "protocol/tensor_store.h"
 
@@ -25,11 +26,15 @@ Seed Transcript::generate_seed() {
   return seed;
 }
 
-RingArray Transcript::generate_words(size_t count) {
-  RingArray words(count_blocks(count) * kBlockElementCount);
+template <ring::RingWord Word>
+SecretArray<Word> Transcript::generate_words(size_t count) {
+  SecretArray<Word> words(count_blocks(count) * kBlockElementCount);
   ring::Prg(generate_seed()).fill_words({}, 0, words);
-  return words.size() == count ? std::move(words) : RingArray::copy_from(std::span(words).first(count));
+  return words.size() == count ? std::move(words) : SecretArray<Word>::copy_from(std::span(words).first(count));
 }
+
+template RingArray Transcript::generate_words(size_t);
+template ring::WideRingArray Transcript::generate_words(size_t);
 
 void Transcript::add_gate(const Gate& gate, size_t input_count, bool has_input_offset) {
   const ByRole<ring::Prg> prgs{ring::Prg(generate_seed()), ring::Prg(generate_seed())};
@@ -75,11 +80,12 @@ void Transcript::add_gate(const OtGate& gate) {
   for (Side side = 0; side < 2; ++side) {
     pads[side] = Buffer::create_zeroed(gate.get_pad_bytes_per_block(side));
     for (const OtSlot& slot : gate.get_slots(side)) {
-      const RingArray words = generate_words(2 * kBlockElementCount);
-      const OtBlockWords first = std::span(words).first<kBlockElementCount>();
-      const OtBlockWords second = std::span(words).last<kBlockElementCount>();
+      const size_t word_count = slot.get_pad_word_count() * kBlockElementCount;
+      const RingArray words = generate_words(2 * word_count);
+      const OtBlockPads first = std::span(words).first(word_count);
+      const OtBlockPads second = std::span(words).last(word_count);
       if (slot.receiver == side) {
-        slot.store_receiver_pads(first, second, pads[side]);
+        slot.store_receiver_pads(first.first<kBlockElementCount>(), second, pads[side]);
       } else {
         slot.store_sender_pads(first, second, pads[side]);
       }
@@ -90,9 +96,9 @@ void Transcript::add_gate(const OtGate& gate) {
   Buffer previous_message;
   for (size_t index = 0; index < gate.get_round_count(); ++index) {
     const Side side = index % 2;
-    const RingArray input = generate_words(index == side ? gate.get_input_count() * kBlockElementCount : 0);
+    const RingArray input = generate_words(index == side ? gate.count_input_halves() * kBlockElementCount : 0);
     Buffer message(gate.get_message_bytes_per_block(side, index));
-    RingArray output(index == gate.get_last_round_index(side) ? kBlockElementCount : 0);
+    RingArray output(index == gate.get_last_round_index(side) ? gate.count_output_halves() * kBlockElementCount : 0);
     Buffer range_bits(!output.empty() && gate.has_range_bit() ? kPlaneBytes : 0);
     gate.evaluate_round(side, index,
                         {1, pads[side], states[side], input, previous_message, message, output, range_bits});
@@ -103,6 +109,7 @@ void Transcript::add_gate(const OtGate& gate) {
   }
 }
 
+template <ring::RingWord Word>
 void Transcript::add_convolution(const ring::ConvolutionShape& shape, unsigned ring_bits) {
   // A plan is created before its model's memory is checked. These limits admit every layer of ResNet-50.
   constexpr size_t kMaxWordCount = size_t{4} << 20;
@@ -113,24 +120,28 @@ void Transcript::add_convolution(const ring::ConvolutionShape& shape, unsigned r
       weight_count * shape.output.height * shape.output.width > kMaxProductCount) {
     return;
   }
-  ring::Convolution convolution(shape, ring::select_algorithm(shape, ring_bits));
-  const RingArray weights = generate_words(kWeightPeriod);
+  ring::BasicConvolution<Word> convolution = create_convolution<Word>(shape, ring_bits);
+  const SecretArray<Word> weights = generate_words<Word>(kWeightPeriod);
   for (size_t first_index = 0; first_index < weight_count; first_index += weights.size()) {
     convolution.write_weights(first_index, weights);
   }
-  const RingArray input = generate_words(count_blocks(shape.input.get_element_count()) * kBlockElementCount);
-  RingArray output = RingArray::create_zeroed(shape.output.get_element_count());
+  const SecretArray<Word> input =
+      generate_words<Word>(count_blocks(shape.input.get_element_count()) * kBlockElementCount);
+  SecretArray<Word> output = SecretArray<Word>::create_zeroed(shape.output.get_element_count());
   const std::vector<ring::OutputRegion> regions = ring::split_output(shape);
   const size_t row_size = size_t{shape.output.width} * shape.output.channel_count;
   for (const size_t index : std::set<size_t>{0, regions.size() - 1}) {
     const ring::Range rows = regions[index].rows;
     convolution.accumulate_region(input, output, regions[index]);
-    const std::span<uint32_t> values = std::span(output).subspan(rows.begin * row_size, rows.get_size() * row_size);
-    for (uint32_t& value : values) {
-      value &= UINT32_MAX >> (32 - ring_bits);  // The higher bits are undefined.
+    const std::span<Word> values = std::span(output).subspan(rows.begin * row_size, rows.get_size() * row_size);
+    for (Word& value : values) {
+      value &= ring::get_ring_mask<Word>(ring_bits);  // The higher bits are undefined.
     }
     add_bytes(view_bytes(values));
   }
 }
+
+template void Transcript::add_convolution<uint32_t>(const ring::ConvolutionShape&, unsigned);
+template void Transcript::add_convolution<uint64_t>(const ring::ConvolutionShape&, unsigned);
 
 }  // namespace twinfer::protocol

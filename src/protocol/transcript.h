@@ -20,12 +20,14 @@ class Transcript {
   void add_gate(const Gate& gate, size_t input_count, bool has_input_offset);
   void add_gate(const OtGate& gate);
   // Adds the first and the last region of the output, since the kernels choose their code by the shape.
+  template <ring::RingWord Word>
   void add_convolution(const ring::ConvolutionShape& shape, unsigned ring_bits);
   model::Digest get_digest() const;
 
   // Public values that depend only on the order of the calls. They must never mask a secret.
   Seed generate_seed();
-  RingArray generate_words(size_t count);
+  template <ring::RingWord Word = uint32_t>
+  SecretArray<Word> generate_words(size_t count);
 
  private:
   model::Digest digest_{};

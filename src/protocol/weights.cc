@@ -13,12 +13,30 @@
 namespace twinfer::protocol {
 namespace {
 
-uint64_t compute_share_checksum(const model::Parameters& shares, RingArray model::NodeParameters::*member) {
+using ShareWords = RingArray model::NodeParameters::*;
+constexpr std::array<ShareWords, 2> kWeightWords{&model::NodeParameters::weights, &model::NodeParameters::high_weights};
+constexpr std::array<ShareWords, 2> kBiasWords{&model::NodeParameters::bias, &model::NodeParameters::high_bias};
+
+uint64_t compute_share_checksum(const model::Parameters& shares, std::span<const ShareWords> members) {
   uint64_t checksum = 0;
   for (const model::NodeParameters& share : shares) {
-    checksum += ring::compute_checksum(share.*member);
+    for (const ShareWords member : members) {
+      checksum += ring::compute_checksum(share.*member);
+    }
   }
   return checksum;
+}
+
+// Copies the weights from `first_index` on, and zeros after the last.
+template <ring::RingWord Word>
+void load_weight_shares(const model::NodeParameters& share, size_t first_index, std::span<Word> output) {
+  const size_t count = std::min(output.size(), share.weights.size() - first_index);
+  std::fill(std::copy_n(&share.weights[first_index], count, output.begin()), output.end(), 0);
+  if constexpr (ring::kWordBits < Word >> 32) {
+    for (size_t index = 0; index < count; ++index) {
+      output[index] |= Word{share.high_weights[first_index + index]} << 32;
+    }
+  }
 }
 
 }  // namespace
@@ -26,35 +44,36 @@ uint64_t compute_share_checksum(const model::Parameters& shares, RingArray model
 PartyModel::PartyModel(std::shared_ptr<const Plan> plan, model::Parameters shares)
     : plan_(std::move(plan)),
       shares_(std::move(shares)),
-      weight_checksum_(compute_share_checksum(shares_, &model::NodeParameters::weights)),
-      bias_checksum_(compute_share_checksum(shares_, &model::NodeParameters::bias)) {
+      weight_checksum_(compute_share_checksum(shares_, kWeightWords)),
+      bias_checksum_(compute_share_checksum(shares_, kBiasWords)) {
   TWINFER_CHECK(shares_.size() == plan_->program.nodes.size());
   for (model::TensorIndex index = 0; index < shares_.size(); ++index) {
     TWINFER_CHECK(shares_[index].weights.size() == model::get_weight_count(plan_->program, index));
     TWINFER_CHECK(shares_[index].bias.size() == model::get_bias_count(plan_->program, index));
+    TWINFER_CHECK(plan_->word_bits == 32 || (shares_[index].high_weights.size() == shares_[index].weights.size() &&
+                                             shares_[index].high_bias.size() == shares_[index].bias.size()));
   }
 }
 
 size_t PartyModel::get_share_bytes() const {
   size_t byte_count = 0;
   for (const model::NodeParameters& share : shares_) {
-    byte_count += (share.weights.size() + share.bias.size()) * sizeof(uint32_t);
+    byte_count += (share.weights.size() + share.high_weights.size() + share.bias.size() + share.high_bias.size()) *
+                  sizeof(uint32_t);
   }
   return byte_count;
 }
 
 bool PartyModel::has_intact_weights() const {
-  return compute_share_checksum(shares_, &model::NodeParameters::weights) == weight_checksum_;
+  return compute_share_checksum(shares_, kWeightWords) == weight_checksum_;
 }
 
-bool PartyModel::has_intact_biases() const {
-  return compute_share_checksum(shares_, &model::NodeParameters::bias) == bias_checksum_;
-}
+bool PartyModel::has_intact_biases() const { return compute_share_checksum(shares_, kBiasWords) == bias_checksum_; }
 
 struct OpenedWeights::State {
   struct Layer {
     std::once_flag allocation;
-    std::vector<ring::Convolution> factors;
+    std::tuple<std::vector<ring::Convolution>, std::vector<ring::WideConvolution>> factors;  // One is empty.
     std::atomic<size_t> received_unit_count = 0;
     bool is_finished = false;
   };
@@ -67,34 +86,36 @@ struct OpenedWeights::State {
   }
 
   // Writes B_i to `mask`, and the message W_i - B_i to `output`.
-  void mask_weights(size_t layer_index, ring::Range piece, std::span<uint32_t> mask, std::span<uint32_t> output) const {
+  template <ring::RingWord Word>
+  void mask_weights(size_t layer_index, ring::Range piece, std::span<Word> mask, std::span<Word> output) const {
     TWINFER_CHECK(prg.has_value());
-    const RingArray& weights = model->get_shares()[model->get_plan().weight_layers[layer_index].node_index].weights;
-    const ring::Range elements = get_block_elements(piece);
-    const size_t weight_count = std::min(elements.end, weights.size()) - elements.begin;
-    std::fill(std::copy_n(weights.begin() + elements.begin, weight_count, output.begin()), output.end(), 0);
-    prg->fill_words(get_weight_mask_stream(layer_index), elements.begin, mask);
+    const size_t first_index = get_block_elements(piece).begin;
+    load_weight_shares(model->get_shares()[model->get_plan().weight_layers[layer_index].node_index], first_index,
+                       output);
+    expand_weight_mask(*prg, layer_index, first_index, mask);
     ring::subtract_in_ring(mask, get_ring_bits(layer_index), output);
   }
 
   // Allocates the factors at the first call.
-  std::span<ring::Convolution> get_factors(size_t layer_index) {
+  template <ring::RingWord Word>
+  std::span<ring::BasicConvolution<Word>> get_factors(size_t layer_index) {
     Layer& layer = layers[layer_index];
+    auto& factors = std::get<std::vector<ring::BasicConvolution<Word>>>(layer.factors);
     std::call_once(layer.allocation, [&] {
       const Plan& plan = model->get_plan();
       const auto shape = model::get_convolution_shape(plan.program, plan.weight_layers[layer_index].node_index);
       const unsigned ring_bits = get_ring_bits(layer_index);
-      while (layer.factors.size() < count_products(ring_bits)) {
-        layer.factors.emplace_back(shape, ring::select_algorithm(shape, std::min(ring_bits + 1, 32U)));
+      while (factors.size() < count_products(ring_bits, ring::kWordBits<Word>)) {
+        factors.push_back(create_convolution<Word>(shape, ring_bits + 1));
       }
     });
-    return layer.factors;
+    return factors;
   }
 
   // The pieces arrive in any order, so the digest of F is the XOR of theirs.
-  void add_to_digest(size_t layer_index, ring::Range piece, std::span<const uint32_t> opened) {
+  void add_to_digest(size_t layer_index, ring::Range piece, Bytes opened) {
     const std::array position{static_cast<uint32_t>(layer_index), static_cast<uint32_t>(piece.begin)};
-    const model::Digest digest = model::compute_digest({view_bytes(position), view_bytes(opened)});
+    const model::Digest digest = model::compute_digest({view_bytes(position), opened});
     const std::lock_guard lock(digest_mutex);
     std::ranges::transform(opened_digest, digest, opened_digest.begin(), std::bit_xor());
   }
@@ -122,35 +143,39 @@ OpenedWeights::~OpenedWeights() = default;
 
 void OpenedWeights::write_message(size_t layer_index, ring::Range units, MutableBytes message) {
   const unsigned ring_bits = state_->get_ring_bits(layer_index);
-  visit_pieces(units, [&](ring::Range piece, ring::Range relative_piece) {
-    PieceWords mask;
-    PieceWords masked_share;
-    state_->mask_weights(layer_index, piece, mask.get_blocks(piece), masked_share.get_blocks(piece));
-    ring::pack_bits(masked_share.get_blocks(piece), ring_bits,
-                    select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit));
+  visit_word_type(get_model().get_plan().word_bits, [&]<typename Word>(Word) {
+    visit_pieces(units, [&](ring::Range piece, ring::Range relative_piece) {
+      BasicPieceWords<Word> mask;
+      BasicPieceWords<Word> masked_share;
+      state_->mask_weights(layer_index, piece, mask.get_blocks(piece), masked_share.get_blocks(piece));
+      ring::pack_bits(masked_share.get_blocks(piece), ring_bits,
+                      select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit));
+    });
   });
   state_->finish_prg_uses(units.get_size());
 }
 
 void OpenedWeights::receive_message(size_t layer_index, ring::Range units, Bytes message) {
   const unsigned ring_bits = state_->get_ring_bits(layer_index);
-  const std::span<ring::Convolution> factors = state_->get_factors(layer_index);
-  visit_pieces(units, [&](ring::Range piece, ring::Range relative_piece) {
-    std::array<PieceWords, 3> words;
-    const std::span<uint32_t> mask = words[0].get_blocks(piece);
-    const std::span<uint32_t> opened = words[1].get_blocks(piece);
-    const std::span<uint32_t> partner_share = words[2].get_blocks(piece);
-    state_->mask_weights(layer_index, piece, mask, opened);
-    ring::unpack_bits(select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit), ring_bits,
-                      partner_share);
-    ring::multiply_add(partner_share, 1, opened);
-    state_->add_to_digest(layer_index, piece, opened);  // Before the secret mask is added.
-    if (factors.size() == 1) {
-      ring::multiply_add(mask, 2, opened);
-    } else {
-      factors.front().write_weights(get_block_elements(piece).begin, mask);
-    }
-    factors.back().write_weights(get_block_elements(piece).begin, opened);
+  visit_word_type(get_model().get_plan().word_bits, [&]<typename Word>(Word) {
+    visit_pieces(units, [&](ring::Range piece, ring::Range relative_piece) {
+      const std::span<ring::BasicConvolution<Word>> factors = state_->get_factors<Word>(layer_index);
+      std::array<BasicPieceWords<Word>, 3> words;
+      const std::span<Word> mask = words[0].get_blocks(piece);
+      const std::span<Word> opened = words[1].get_blocks(piece);
+      const std::span<Word> partner_share = words[2].get_blocks(piece);
+      state_->mask_weights(layer_index, piece, mask, opened);
+      ring::unpack_bits(select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit), ring_bits,
+                        partner_share);
+      ring::multiply_add(partner_share, 1, opened);
+      state_->add_to_digest(layer_index, piece, view_bytes(opened));  // Before the secret mask is added.
+      if (factors.size() == 1) {
+        ring::multiply_add(mask, 2, opened);
+      } else {
+        factors.front().write_weights(get_block_elements(piece).begin, mask);
+      }
+      factors.back().write_weights(get_block_elements(piece).begin, opened);
+    });
   });
   state_->layers[layer_index].received_unit_count += units.get_size();
   state_->finish_prg_uses(units.get_size());
@@ -162,10 +187,14 @@ void OpenedWeights::finish_layer(size_t layer_index) {
   layer.is_finished = true;
 }
 
-std::span<const ring::Convolution> OpenedWeights::get_factors(size_t layer_index) const {
+template <ring::RingWord Word>
+std::span<const ring::BasicConvolution<Word>> OpenedWeights::get_factors(size_t layer_index) const {
   TWINFER_CHECK(state_->layers[layer_index].is_finished);
-  return state_->layers[layer_index].factors;
+  return std::get<std::vector<ring::BasicConvolution<Word>>>(state_->layers[layer_index].factors);
 }
+
+template std::span<const ring::Convolution> OpenedWeights::get_factors<uint32_t>(size_t) const;
+template std::span<const ring::WideConvolution> OpenedWeights::get_factors<uint64_t>(size_t) const;
 
 const PartyModel& OpenedWeights::get_model() const { return *state_->model; }
 
@@ -176,7 +205,8 @@ model::Digest OpenedWeights::get_opened_digest() const {
 
 bool OpenedWeights::has_intact_factors() const {
   for (size_t layer_index = 0; layer_index < state_->layers.size(); ++layer_index) {
-    if (!std::ranges::all_of(get_factors(layer_index), &ring::Convolution::has_intact_weights)) {
+    if (!std::ranges::all_of(get_factors<uint32_t>(layer_index), &ring::Convolution::has_intact_weights) ||
+        !std::ranges::all_of(get_factors<uint64_t>(layer_index), &ring::WideConvolution::has_intact_weights)) {
       return false;
     }
   }

@@ -47,8 +47,9 @@ class OpenedWeights {
   // Requires that every unit of the layer has been received.
   void finish_layer(size_t layer_index);
 
-  // F + 2 B_i, or B_i and F in a ring of 32 bits. Requires finish_layer(layer_index).
-  std::span<const ring::Convolution> get_factors(size_t layer_index) const;
+  // F + 2 B_i, or B_i and F in a ring that fills the plan's words. Requires finish_layer(layer_index).
+  template <ring::RingWord Word>
+  std::span<const ring::BasicConvolution<Word>> get_factors(size_t layer_index) const;
 
   const PartyModel& get_model() const;
   // These two require that every layer is finished. The digest depends only on the messages and on their ranges of

@@ -16,6 +16,8 @@ class ChecksumBalance {
   void subtract_checksum(uint64_t checksum) { balance_ -= checksum; }
   void add_values(std::span<const uint32_t> values) { balance_ += compute_checksum(values); }
   void subtract_values(std::span<const uint32_t> values) { balance_ -= compute_checksum(values); }
+  void add_values(std::span<const uint64_t> values) { balance_ += compute_checksum(values); }
+  void subtract_values(std::span<const uint64_t> values) { balance_ -= compute_checksum(values); }
   // Each part starts at a multiple of 8 bytes.
   void add_values(std::span<const uint8_t> bytes) { balance_ += compute_array_checksum(bytes); }
   void subtract_values(std::span<const uint8_t> bytes) { balance_ -= compute_array_checksum(bytes); }

@@ -20,6 +20,7 @@ function(add_test_mutant name module test_name source original replacement)
                        PASS_REGULAR_EXPRESSION "FAILED  . [A-Za-z/]+\\.${test_name}")
 endfunction()
 
+include(gates.cmake)
 include(lattice.cmake)
 include(ot.cmake)
 include(range_bit.cmake)

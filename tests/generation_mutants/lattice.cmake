@@ -1,5 +1,5 @@
 # Mistakes that leave every triple exact.
-set(write "writer_.run_task(task.unit_index, std::bind_front(&protocol::BundleDraft::store_mask, draft_.get()), message)")
+set(write "exchange.writer.run_task(task.unit_index, std::bind_front(get<kStoreIndex>(kMaskStores), draft_.get()), message)")
 set(hint "(mask_->partner_digests.get_batch(0, 0)[0] > 0) + 2 * (mask_->partner_digests.get_batch(0, 0)[8] > 0)")
 add_test_mutant(hint_from_digest supply ACraftedDigestChangesNo supply/two_party_source/triple_jobs.cc "${write}"
                 "${write}, message.empty() || (message[0] ^= ${hint})")

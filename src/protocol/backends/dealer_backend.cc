@@ -1,7 +1,6 @@
 #include "protocol/backends/gate_backend.h"
 #include "protocol/gates/adder_gates.h"
 #include "protocol/steps/gate_step.h"
-#include "ring/elementwise.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -59,7 +58,7 @@ class TableBackend : public GateBackend {
     Expression largest = std::move(values.back());
     values.pop_back();
     for (Expression& value : values) {
-      add_expression(value, largest, ring::kMinusOne);
+      add_expression(value, largest, -1);
     }
     add_expression(
         largest,

@@ -32,7 +32,7 @@ class GateBackend {
                                              unsigned output_bits) const = 0;
 };
 
-// Gates on a dealer's tables, or on its adders. Without a dealer, the conversion has no effect.
+// Gates on a dealer's tables or adders, which take only 32-bit words. The other plans ignore the conversion.
 const GateBackend& get_dealer_backend(model::Conversion conversion);
 const GateBackend& get_ot_backend();
 

@@ -134,6 +134,8 @@ HWY_INLINE void transform_words(const Instruction& instruction, const uint32_t* 
       value = hn::Sub(value, hn::Load(kTag, b + index));
     } else if constexpr (kOpcode == Opcode::kMultiplyWords) {
       value = hn::Mul(value, hn::Load(kTag, b + index));
+    } else if constexpr (kOpcode == Opcode::kCompareWords) {
+      value = hn::IfThenElseZero(hn::Lt(value, hn::Load(kTag, b + index)), hn::Set(kTag, 1));
     } else if constexpr (kOpcode == Opcode::kExtractBits) {
       value = hn::And(hn::ShiftRightSame(value, shift), mask);
     } else {
@@ -274,6 +276,8 @@ HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockP
       return transform_words<Opcode::kSubtractWords>(instruction, a, b, result);
     case Opcode::kMultiplyWords:
       return transform_words<Opcode::kMultiplyWords>(instruction, a, b, result);
+    case Opcode::kCompareWords:
+      return transform_words<Opcode::kCompareWords>(instruction, a, b, result);
     case Opcode::kExtractBits:
       return transform_words<Opcode::kExtractBits>(instruction, a, b, result);
     case Opcode::kShiftLeft:

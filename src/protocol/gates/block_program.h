@@ -41,9 +41,10 @@ enum class Opcode : uint8_t {
   kAddWords,
   kSubtractWords,
   kMultiplyWords,
-  kExtractBits,  // The `bit_count` bits of word a from bit `argument` on.
-  kShiftLeft,    // a << argument.
-  kSelectWords,  // Word b where plane a is set, and word c elsewhere.
+  kCompareWords,  // 1 where a < b, and 0 elsewhere.
+  kExtractBits,   // The `bit_count` bits of word a from bit `argument` on.
+  kShiftLeft,     // a << argument.
+  kSelectWords,   // Word b where plane a is set, and word c elsewhere.
   kEnd,
 };
 
@@ -69,6 +70,10 @@ inline Instruction describe_access(Opcode opcode, Port port, size_t port_offset,
 }
 
 inline Bytes view_bytes(std::span<const uint32_t> words) {
+  return {reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes()};
+}
+
+inline Bytes view_bytes(std::span<const uint64_t> words) {
   return {reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes()};
 }
 

@@ -184,9 +184,45 @@ Word combine_words(Opcode opcode, Word a, Word b) {
   return a.circuit->record_word({.opcode = opcode}, {a.operand, b.operand});
 }
 
+bool is_wide(const Word& word) { return word.circuit->get_word_bits() > kPlanesPerWord; }
+
+// These three ignore the upper half.
+Word shift_half(Word word, unsigned shift) {
+  return word.circuit->record_word({.opcode = Opcode::kShiftLeft, .argument = static_cast<uint16_t>(shift)},
+                                   {word.operand});
+}
+
+Word extract_from_half(Word word, unsigned offset, unsigned bit_count) {
+  return word.circuit->record_word({.opcode = Opcode::kExtractBits,
+                                    .bit_count = static_cast<uint8_t>(bit_count),
+                                    .argument = static_cast<uint16_t>(offset)},
+                                   {word.operand});
+}
+
+Word select_half(Bit condition, Word if_set, Word if_clear) {
+  return condition.circuit->record_word({.opcode = Opcode::kSelectWords},
+                                        {condition.operand, if_set.operand, if_clear.operand});
+}
+
+// At most 32 bits of a word of a wide circuit.
+Word extract_across_halves(Word word, unsigned offset, unsigned bit_count) {
+  if (offset >= kPlanesPerWord) {
+    return extract_from_half(get_half(word, 1), offset - kPlanesPerWord, bit_count);
+  }
+  if (offset + bit_count <= kPlanesPerWord || offset == 0 || !word.high) {
+    return extract_from_half(word, offset, bit_count);
+  }
+  const Word joined = combine_words(Opcode::kAddWords, extract_from_half(word, offset, kPlanesPerWord - offset),
+                                    shift_half(get_half(word, 1), kPlanesPerWord - offset));
+  return extract_from_half(joined, 0, bit_count);
+}
+
 }  // namespace
 
 Operand Circuit::record_instruction(const Instruction& instruction, std::vector<Operand> operands) {
+  if (kind_ == CircuitKind::kUnrecorded) {
+    return {unrecorded_node_count_++};
+  }
   Node node{instruction, operands, round_index_};
   // A port's contents change between the rounds, so equal accesses are distinct nodes.
   if (!is_sink(instruction) && (is_reloadable(node) || !operands.empty())) {
@@ -235,6 +271,7 @@ size_t CompiledCircuit::get_memory_bytes() const {
 }
 
 CompiledCircuit Circuit::compile_rounds() const {
+  TWINFER_CHECK(kind_ != CircuitKind::kUnrecorded);
   Compiler compiler(nodes_, round_index_ + 1);
   CompiledCircuit compiled;
   for (size_t round_index = 0; round_index <= round_index_; ++round_index) {
@@ -262,23 +299,81 @@ Bit operator&(Bit a, Bit b) { return multiply_and_add(a, b, a.circuit->get_const
 Bit operator~(Bit a) { return a ^ a.circuit->get_constant_bit(true); }
 Bit select_bit(Bit condition, Bit if_set, Bit if_clear) { return combine_bits(if_set, if_clear, condition, if_clear); }
 
-Word operator+(Word a, Word b) { return combine_words(Opcode::kAddWords, a, b); }
-Word operator-(Word a, Word b) { return combine_words(Opcode::kSubtractWords, a, b); }
+Word get_half(Word word, size_t half_index) {
+  if (half_index == 0) {
+    return {word.circuit, word.operand};
+  }
+  return word.high ? Word{word.circuit, *word.high} : word.circuit->get_constant_word(0);
+}
+
+Word operator+(Word a, Word b) {
+  Word sum = combine_words(Opcode::kAddWords, a, b);
+  if (is_wide(a)) {
+    Word high = combine_words(Opcode::kCompareWords, sum, a);
+    for (const Word& term : {a, b}) {
+      high = term.high ? combine_words(Opcode::kAddWords, high, get_half(term, 1)) : high;
+    }
+    sum.high = high.operand;
+  }
+  return sum;
+}
+
+Word operator-(Word a, Word b) {
+  Word difference = combine_words(Opcode::kSubtractWords, a, b);
+  if (is_wide(a)) {
+    const Word high = combine_words(Opcode::kSubtractWords, get_half(a, 1), combine_words(Opcode::kCompareWords, a, b));
+    difference.high = (b.high ? combine_words(Opcode::kSubtractWords, high, get_half(b, 1)) : high).operand;
+  }
+  return difference;
+}
+
 Word operator-(Word word) { return word.circuit->get_constant_word(0) - word; }
-Word operator*(Word a, Word b) { return combine_words(Opcode::kMultiplyWords, a, b); }
+
+Word operator*(Word a, Word b) {
+  TWINFER_CHECK(!is_wide(a));
+  return combine_words(Opcode::kMultiplyWords, a, b);
+}
+
+// By the factor's non-adjacent form.
+Word multiply_by_constant(Word word, int64_t factor) {
+  std::optional<Word> product;
+  for (unsigned shift = 0; factor != 0 && shift < word.circuit->get_word_bits(); ++shift, factor /= 2) {
+    if (factor % 2 != 0) {
+      const bool is_added = (factor & 3) == 1;
+      const Word term = shift == 0 ? word : word << shift;
+      if (product) {
+        product = is_added ? *product + term : *product - term;
+      } else {
+        product = is_added ? term : -term;
+      }
+      factor += is_added ? -1 : 1;
+    }
+  }
+  return product ? *product : word.circuit->get_constant_word(0);
+}
 
 Word operator<<(Word word, unsigned shift) {
-  TWINFER_CHECK(shift < kPlanesPerWord);
-  return word.circuit->record_word({.opcode = Opcode::kShiftLeft, .argument = static_cast<uint16_t>(shift)},
-                                   {word.operand});
+  TWINFER_CHECK(shift < word.circuit->get_word_bits());
+  if (!is_wide(word)) {
+    return shift_half(word, shift);
+  }
+  if (shift == 0) {
+    return word;
+  }
+  if (shift >= kPlanesPerWord) {
+    return {word.circuit, word.circuit->get_constant_word(0).operand, shift_half(word, shift - kPlanesPerWord).operand};
+  }
+  return {word.circuit, shift_half(word, shift).operand,
+          extract_across_halves(word, kPlanesPerWord - shift, kPlanesPerWord).operand};
 }
 
 Word extract_bits(Word word, unsigned offset, unsigned bit_count) {
-  TWINFER_CHECK(offset < kPlanesPerWord && bit_count <= kPlanesPerWord);
-  return word.circuit->record_word({.opcode = Opcode::kExtractBits,
-                                    .bit_count = static_cast<uint8_t>(bit_count),
-                                    .argument = static_cast<uint16_t>(offset)},
-                                   {word.operand});
+  TWINFER_CHECK(offset < word.circuit->get_word_bits() && bit_count <= word.circuit->get_word_bits());
+  Word result = extract_across_halves(word, offset, std::min<unsigned>(bit_count, kPlanesPerWord));
+  if (bit_count > kPlanesPerWord && offset < kPlanesPerWord && word.high) {
+    result.high = extract_from_half(get_half(word, 1), offset, bit_count - kPlanesPerWord).operand;
+  }
+  return result;
 }
 
 Word select_word(Bit condition, Word if_set, Word if_clear) {
@@ -288,8 +383,12 @@ Word select_word(Bit condition, Word if_set, Word if_clear) {
       return value ? if_set : if_clear;
     }
   }
-  return condition.circuit->record_word({.opcode = Opcode::kSelectWords},
-                                        {condition.operand, if_set.operand, if_clear.operand});
+  Word result = select_half(condition, if_set, if_clear);
+  if (if_set.high || if_clear.high) {
+    const Word high_if_set = get_half(if_set, 1);
+    result.high = select_half(condition, high_if_set, get_half(if_clear, 1)).operand;
+  }
+  return result;
 }
 
 Word operator*(Bit bit, Word word) { return select_word(bit, word, word.circuit->get_constant_word(0)); }
@@ -297,14 +396,21 @@ Word operator*(Bit bit, Word word) { return select_word(bit, word, word.circuit-
 Word convert_to_word(Bit bit) { return bit * bit.circuit->get_constant_word(1); }
 
 Bit extract_plane(Word word, unsigned bit_index) {
-  TWINFER_CHECK(bit_index < kPlanesPerWord);
+  TWINFER_CHECK(bit_index < word.circuit->get_word_bits());
   return {word.circuit,
           word.circuit->record_instruction(
-              {.opcode = Opcode::kExtractPlane, .argument = static_cast<uint16_t>(bit_index)}, {word.operand})};
+              {.opcode = Opcode::kExtractPlane, .argument = static_cast<uint16_t>(bit_index % kPlanesPerWord)},
+              {get_half(word, bit_index / kPlanesPerWord).operand})};
 }
 
 std::vector<Bit> slice_word(Word word) {
-  return word.circuit->record_bits({.opcode = Opcode::kSliceWord, .plane_count = kPlanesPerWord}, {word.operand});
+  std::vector<Bit> bits;
+  for (size_t half_index = 0; half_index < count_halves(word.circuit->get_word_bits()); ++half_index) {
+    const std::vector<Bit> half = word.circuit->record_bits(
+        {.opcode = Opcode::kSliceWord, .plane_count = kPlanesPerWord}, {get_half(word, half_index).operand});
+    bits.insert(bits.end(), half.begin(), half.end());
+  }
+  return bits;
 }
 
 }  // namespace twinfer::protocol

@@ -31,11 +31,22 @@ struct Bit {
   bool operator==(const Bit&) const = default;
 };
 
-// One element of Z_2^32 per element.
+// One element of Z_2^32 per element, or of Z_2^64 in a wide circuit. Each half is a register of its own, so an upper
+// half that no result depends on is never computed.
 struct Word {
   Circuit* circuit = nullptr;
   Operand operand;
+  std::optional<Operand> high;  // The upper 32 bits. Empty if they are 0.
 };
+
+enum class CircuitKind {
+  kNarrow,
+  kWide,
+  kUnrecorded,  // Accepts what a wide circuit does, and cannot be compiled. For a planner that needs only costs.
+};
+
+// The 32-bit halves that hold `bit_count` bits.
+constexpr size_t count_halves(unsigned bit_count) { return bit_count > kPlanesPerWord ? 2 : 1; }
 
 struct CompiledCircuit {
   std::vector<BlockProgram> rounds;
@@ -52,9 +63,11 @@ class Circuit {
     size_t round_index = 0;
   };
 
-  Circuit() = default;
+  explicit Circuit(CircuitKind kind = CircuitKind::kNarrow) : kind_(kind) {}
   Circuit(const Circuit&) = delete;
   Circuit& operator=(const Circuit&) = delete;
+
+  unsigned get_word_bits() const { return kind_ == CircuitKind::kNarrow ? 32 : 64; }
 
   Operand record_instruction(const Instruction& instruction, std::vector<Operand> operands = {});
   // Returns the instruction's `plane_count` planes.
@@ -71,6 +84,8 @@ class Circuit {
   CompiledCircuit compile_rounds() const;
 
  private:
+  CircuitKind kind_;
+  uint32_t unrecorded_node_count_ = 0;
   std::vector<Node> nodes_;
   std::map<std::pair<Instruction, std::vector<Operand>>, uint32_t> node_indexes_;
   std::array<std::optional<Operand>, 2> constant_bits_;
@@ -87,7 +102,9 @@ Bit select_bit(Bit condition, Bit if_set, Bit if_clear);
 Word operator+(Word a, Word b);
 Word operator-(Word a, Word b);
 Word operator-(Word word);
+// Only in a narrow circuit.
 Word operator*(Word a, Word b);
+Word multiply_by_constant(Word word, int64_t factor);
 Word operator<<(Word word, unsigned shift);
 Word extract_bits(Word word, unsigned offset, unsigned bit_count);
 Word select_word(Bit condition, Word if_set, Word if_clear);
@@ -95,7 +112,9 @@ Word select_word(Bit condition, Word if_set, Word if_clear);
 Word operator*(Bit bit, Word word);
 // 0 or 1.
 Word convert_to_word(Bit bit);
-// The 32 bits of `word`, lowest first.
+// Half 0 is the lower one.
+Word get_half(Word word, size_t half_index);
+// All bits of `word`, lowest first.
 std::vector<Bit> slice_word(Word word);
 Bit extract_plane(Word word, unsigned bit_index);
 

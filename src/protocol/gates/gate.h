@@ -82,7 +82,8 @@ enum class RangeCheck {
 };
 
 // clamp(floor(x / 2^shift), 0, 2^activation_bits) modulo 2^output_bits, for x in the range that model::Requantize
-// states. `shift` may be 0, and `output_bits` is any width from 1 to 32.
+// states. `shift` may be 0, and `output_bits` is any width from 1 on. The gates of this file take rings of up to 32
+// bits, and those of ot_gates/catalog.h also wider ones.
 struct RequantizeWidths {
   unsigned input_bits = 0;
   unsigned shift = 0;
@@ -116,9 +117,9 @@ struct TruncateWidths {
   unsigned quotient_bits = 0;
   unsigned output_bits = quotient_bits;
 
-  bool is_valid() const {
-    return shift >= 1 && shift <= 30 && quotient_bits >= 1 && shift + quotient_bits <= 32 &&
-           quotient_bits <= output_bits && output_bits <= 32;
+  bool is_valid(unsigned max_ring_bits = 32) const {
+    return shift >= 1 && shift <= max_ring_bits - 2 && quotient_bits >= 1 && shift + quotient_bits <= max_ring_bits &&
+           quotient_bits <= output_bits && output_bits <= max_ring_bits;
   }
 };
 std::unique_ptr<Gate> create_truncate_gate(const TruncateWidths& widths, const CostWeights& weights = {});

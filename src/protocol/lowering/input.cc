@@ -25,10 +25,10 @@ class InputLowering final : public OperationLowering<model::Input> {
   // proves. A ring that is no wider needs no gate, because each of its elements is the residue of a value in that
   // range.
   Expression lower_node(const model::Input& input, LoweringContext& context) const override {
-    const NarrowRing ring{static_cast<uint32_t>(input.minimum), model::count_level_bits(input) + 1};
+    const NarrowRing ring{input.minimum, model::count_level_bits(input) + 1};
     if (input.is_clamped) {
-      return clamp_to_range(context.builder, ring, static_cast<uint32_t>(input.maximum),
-                            create_expression(context.builder.add_input()), context.get_ring_bits());
+      return clamp_to_range(context.builder, ring, input.maximum, create_expression(context.builder.add_input()),
+                            context.get_ring_bits());
     }
     return (input.is_reduced_exactly ? reduce_to_range : widen_ring)(
         context.builder, ring, create_expression(context.builder.add_input()), context.get_ring_bits());

@@ -32,7 +32,7 @@ class MaxPoolLowering final : public OperationLowering<model::MaxPool> {
     }
     const auto& requantize = std::get<model::Requantize>(context.builder.get_program().nodes[input].operation);
     if (requantize.has_narrow_input) {
-      const auto minimum = static_cast<uint32_t>(requantize.minimum);
+      const int64_t minimum = requantize.minimum;
       return add_constant(
           apply_narrow_max_pool(context.builder, pool.window, add_constant(context.get_input(), -minimum),
                                 context.get_node().shape, get_difference_bits(requantize), context.get_ring_bits()),

@@ -52,8 +52,8 @@ const OperationLowering<model::Requantize>& get_lowering(const model::Requantize
 
 Expression lower_requantize(const model::Requantize& requantize, Accumulator input, LoweringContext& context) {
   const GateBackend& backend = context.builder.get_backend();
-  const auto minimum = static_cast<uint32_t>(requantize.minimum);
-  input.value.constant -= minimum << requantize.shift;
+  const int64_t minimum = requantize.minimum;
+  input.value.constant -= static_cast<uint64_t>(minimum) << requantize.shift;
   if (requantize.is_unclamped) {
     const unsigned quotient_bits = std::min(requantize.activation_bits + 1, context.get_ring_bits());
     return add_constant(

@@ -26,12 +26,12 @@ class WeightedSumLowering final : public OperationLowering<model::WeightedSum> {
   }
 
   Expression lower_node(const model::WeightedSum& sum, LoweringContext& context) const override {
-    Expression result{.shape = context.get_node().shape, .constant = static_cast<uint32_t>(sum.constant)};
+    Expression result{.shape = context.get_node().shape, .constant = static_cast<uint64_t>(sum.constant)};
     for (size_t index = 0; index < sum.multipliers.size(); ++index) {
       if (context.get_input(index).terms.size() > kMaxInlinedTermCount) {
         context.store_input(index);
       }
-      add_expression(result, context.get_input(index), static_cast<uint32_t>(sum.multipliers[index]));
+      add_expression(result, context.get_input(index), sum.multipliers[index]);
     }
     return result;
   }

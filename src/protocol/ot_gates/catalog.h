@@ -1,5 +1,5 @@
 // The dealer-free gates, with the levels and digits that cost least under `weights`. gates/gate.h has their
-// counterparts with a dealer.
+// counterparts on a dealer's tables. Rings have up to kMaxOtGateRingBits bits.
 #pragma once
 
 #include <memory>

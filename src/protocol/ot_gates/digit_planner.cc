@@ -21,7 +21,8 @@ std::vector<CarryDigits> list_candidates(unsigned bit_count, CarryLevels levels)
     candidates.push_back(bit_count == 0 ? CarryDigits() : CarryDigits{bit_count});
   }
   for (unsigned rest = std::max(bit_count, kMaxDigitBits + 1) - kMaxDigitBits; rest < bit_count; ++rest) {
-    for (unsigned count = ring::divide_rounding_up(rest, kMaxDigitBits); count <= kMaxUpperDigitCount; ++count) {
+    const unsigned min_count = ring::divide_rounding_up(rest, kMaxDigitBits);
+    for (unsigned count = min_count; count <= std::max(min_count, kMaxUpperDigitCount); ++count) {
       const unsigned rise = step * count * (count - 1) / 2;
       if (count + rise > rest) {
         break;
@@ -42,20 +43,20 @@ class FieldPlanner {
 
   explicit FieldPlanner(Describe describe) : describe_(describe) {}
 
-  // The result exceeds kMaxPadBits only if every candidate does.
+  // The result has pads of several words only if every candidate has.
   CarryDigits choose_digits(unsigned bit_count, CarryLevels levels, const CostWeights& weights) {
     const std::lock_guard lock(mutex_);
     std::vector<Candidate>& candidates = candidates_[{bit_count, levels}];
     if (candidates.empty()) {
       for (const CarryDigits& digits : list_candidates(bit_count, levels)) {
-        OtGateBuilder builder(0, 2);
-        describe_(builder, digits, levels);
-        candidates.push_back({digits, builder.get_cost()});
+        candidates.push_back(
+            {digits,
+             count_ot_gate_cost([&](OtGateBuilder& builder) { return describe_(builder, digits, levels); }, 2)});
       }
     }
     TWINFER_CHECK(!candidates.empty());
     const auto rank_candidate = [&](const Candidate& candidate) {
-      return std::pair(candidate.cost.max_pad_bits > kMaxPadBits,
+      return std::pair(candidate.cost.max_pad_bits > kPadWordBits,
                        weights.ignore_flights().weigh_usage(candidate.cost.get_usage()));
     };
     return std::ranges::min_element(candidates, {}, rank_candidate)->digits;
@@ -93,7 +94,7 @@ OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, Guar
     return describe_requantize(builder, {{}, {1}, digits}, field_levels, 1);
   });
   TWINFER_CHECK(widths.activation_bits >= 1 && widths.shift + widths.activation_bits + 3 <= widths.input_bits &&
-                widths.input_bits <= 32);
+                widths.input_bits <= kMaxOtGateRingBits);
   const unsigned low_bits = count_guard_bits(guard_bit) + widths.shift;
   const bool has_limit_test = widths.range_check != RangeCheck::kNone && low_bits > 0;
   return {choose_carry_digits(low_bits, levels, weights),

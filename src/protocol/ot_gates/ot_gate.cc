@@ -9,23 +9,28 @@
 namespace twinfer::protocol {
 namespace {
 
-void store_pad(const OtSlot& slot, size_t pad_index, OtBlockWords pads, MutableBytes planes) {
-  const std::vector<uint16_t>& offsets = slot.pad_planes[pad_index];
-  if (slot.is_word) {
-    ring::pack_bits(pads, slot.pad_bits, planes.subspan(offsets[0] * kPlaneBytes, slot.pad_bits * kPlaneBytes));
-  } else {
-    scatter_planes(pads, offsets, planes);
+void store_pad(const OtSlot& slot, size_t pad_index, OtBlockPads pads, MutableBytes planes) {
+  TWINFER_CHECK(pads.size() >= slot.pad_words.size() * ring::kBlockElementCount);
+  for (const PadWord& word : slot.pad_words) {
+    const std::vector<uint16_t>& offsets = word.planes[pad_index];
+    const OtBlockWords values = pads.first<ring::kBlockElementCount>();
+    if (word.is_packed) {
+      ring::pack_bits(values, word.bit_count, planes.subspan(offsets[0] * kPlaneBytes, word.bit_count * kPlaneBytes));
+    } else {
+      scatter_planes(values, offsets, planes);
+    }
+    pads = pads.subspan(ring::kBlockElementCount);
   }
 }
 
 }  // namespace
 
-void OtSlot::store_sender_pads(OtBlockWords pads_0, OtBlockWords pads_1, MutableBytes planes) const {
+void OtSlot::store_sender_pads(OtBlockPads pads_0, OtBlockPads pads_1, MutableBytes planes) const {
   store_pad(*this, 0, pads_0, planes);
   store_pad(*this, 1, pads_1, planes);
 }
 
-void OtSlot::store_receiver_pads(OtBlockWords choices, OtBlockWords pads, MutableBytes planes) const {
+void OtSlot::store_receiver_pads(OtBlockWords choices, OtBlockPads pads, MutableBytes planes) const {
   scatter_planes(choices, {&choice_plane, 1}, planes);
   store_pad(*this, 0, pads, planes);
 }
@@ -35,9 +40,11 @@ uint64_t OtSlot::compute_checksum(bool is_receiver, Bytes planes) const {
     return ring::compute_array_checksum(planes.subspan(first_plane * kPlaneBytes, plane_count * kPlaneBytes));
   };
   uint64_t checksum = is_receiver ? sum_planes(choice_plane, 1) : 0;
-  for (const std::vector<uint16_t>& first_planes : pad_planes) {
-    for (const uint16_t first_plane : first_planes) {
-      checksum += sum_planes(first_plane, is_word ? pad_bits : 1);
+  for (const PadWord& word : pad_words) {
+    for (const std::vector<uint16_t>& first_planes : word.planes) {
+      for (const uint16_t first_plane : first_planes) {
+        checksum += sum_planes(first_plane, word.get_run_plane_count());
+      }
     }
   }
   return checksum;
@@ -63,8 +70,11 @@ size_t OtGate::get_memory_bytes() const {
     byte_count += program.circuit.get_memory_bytes() + program.slots.capacity() * sizeof(OtSlot) +
                   program.messages.capacity() * sizeof(OtMessage);
     for (const OtSlot& slot : program.slots) {
-      for (const std::vector<uint16_t>& planes : slot.pad_planes) {
-        byte_count += planes.empty() ? 0 : kAllocationBytes + planes.capacity() * sizeof(uint16_t);
+      byte_count += kAllocationBytes + slot.pad_words.capacity() * sizeof(PadWord);
+      for (const PadWord& word : slot.pad_words) {
+        for (const std::vector<uint16_t>& planes : word.planes) {
+          byte_count += planes.empty() ? 0 : kAllocationBytes + planes.capacity() * sizeof(uint16_t);
+        }
       }
     }
   }
@@ -89,10 +99,11 @@ void OtGate::evaluate_round(Side side, size_t round_index, const OtGateTile& til
   const size_t element_count = tile.block_count * ring::kBlockElementCount;
   TWINFER_CHECK(tile.pads.size() == tile.block_count * get_pad_bytes_per_block(side));
   TWINFER_CHECK(tile.state.size() == tile.block_count * get_state_bytes_per_block(side));
-  TWINFER_CHECK(tile.input.size() == (round_index == side ? element_count * get_input_count() : 0));
+  TWINFER_CHECK(tile.input.size() == (round_index == side ? element_count * count_input_halves() : 0));
   TWINFER_CHECK(tile.received.size() == tile.block_count * get_received_bytes_per_block(side, round_index));
   TWINFER_CHECK(tile.message.size() == tile.block_count * get_message_bytes_per_block(side, round_index));
-  TWINFER_CHECK(tile.output.size() == (round_index == get_last_round_index(side) ? element_count : 0));
+  TWINFER_CHECK(tile.output.size() ==
+                (round_index == get_last_round_index(side) ? element_count * count_output_halves() : 0));
   TWINFER_CHECK(tile.range_bits.size() ==
                 (has_range_bit() && !tile.output.empty() ? tile.block_count * kPlaneBytes : 0));
   run_block_program(

@@ -6,6 +6,7 @@
 // shares are not fresh: they are functions of the input shares, the pads and the messages.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -29,26 +30,50 @@ enum class GuardBit { kAbsent, kPresent };
 
 constexpr unsigned count_guard_bits(GuardBit guard_bit) { return guard_bit == GuardBit::kPresent ? 1 : 0; }
 
-// The most bits that a gate takes from one pad.
-inline constexpr unsigned kMaxPadBits = 32;
+// A pad has up to four words, which are all bits of the OT's hash.
+inline constexpr unsigned kPadWordBits = 32;
+inline constexpr size_t kMaxPadWordCount = 4;
+inline constexpr unsigned kMaxPadBits = kMaxPadWordCount * kPadWordBits;
+
+inline constexpr unsigned kMaxOtGateRingBits = 56;
 
 // One 32-bit word for each OT of an OT block. 64-byte aligned.
 using OtBlockWords = std::span<const uint32_t, ring::kBlockElementCount>;
+// One such block for each word of the pads. Further blocks are ignored.
+using OtBlockPads = std::span<const uint32_t>;
 
-// One OT per element, and the location of its bits in one side's planes of a block.
+// The low bits of one word of an OT's pads, and their location in one side's planes of a block.
+struct PadWord {
+  unsigned bit_count = 0;
+  bool is_packed = false;  // Whether the bits are one packed word, or separate planes.
+  // The first plane of the packed word, or the plane of each bit. The receiver's pad has the index 0.
+  std::array<std::vector<uint16_t>, 2> planes;
+
+  // Of each element of `planes`.
+  size_t get_run_plane_count() const { return is_packed ? bit_count : 1; }
+};
+
+// One OT per element.
 struct OtSlot {
   Side receiver = 0;
-  unsigned pad_bits = 0;
-  bool is_word = false;       // Whether a pad is one packed word, or `pad_bits` separate planes.
+  unsigned pad_bits = 0;      // Of all `pad_words`.
   uint16_t choice_plane = 0;  // Only at the receiver.
-  // The first plane of the word, or the plane of each bit. The receiver's pad has the index 0.
-  std::array<std::vector<uint16_t>, 2> pad_planes;
+  std::vector<PadWord> pad_words;
 
+  size_t get_pad_word_count() const { return std::max<size_t>(pad_words.size(), 1); }
   // `planes` is one block of the side's pads.
-  void store_sender_pads(OtBlockWords pads_0, OtBlockWords pads_1, MutableBytes planes) const;
-  void store_receiver_pads(OtBlockWords choices, OtBlockWords pads, MutableBytes planes) const;
+  void store_sender_pads(OtBlockPads pads_0, OtBlockPads pads_1, MutableBytes planes) const;
+  void store_receiver_pads(OtBlockWords choices, OtBlockPads pads, MutableBytes planes) const;
   // Of the planes that one of those two has written.
   uint64_t compute_checksum(bool is_receiver, Bytes planes) const;
+};
+
+// A gate reads and writes a ring of more than 32 bits as two blocks of 32-bit words, the lower halves first.
+struct GateRings {
+  unsigned input_bits = 32;  // Of the widest input.
+  unsigned output_bits = 32;
+
+  bool is_wide() const { return std::max(input_bits, output_bits) > 32; }
 };
 
 // One word or bit per element, within a flight.
@@ -66,7 +91,7 @@ struct OtGateCost {
   std::vector<unsigned> bits_per_flight;  // Side f % 2 sends flight f, which may be empty.
   BySide<unsigned> ot_counts{};           // By receiver.
   BySide<unsigned> stored_bits{};         // Pads and choice bits.
-  unsigned max_pad_bits = 0;              // Of one OT.
+  unsigned max_pad_bits = 0;              // Of one OT. Each word of a pad but the last counts fully.
 
   unsigned count_message_bits() const;
   unsigned count_ots() const { return ot_counts[0] + ot_counts[1]; }
@@ -80,6 +105,7 @@ struct OtGateCost {
 struct OtGateProgram {
   OtGateCost cost;
   size_t input_count = 0;
+  GateRings rings;
   std::vector<OtSlot> slots;        // Both sides list the same OTs in the same order.
   std::vector<OtMessage> messages;  // In the order of the description.
   CompiledCircuit circuit;          // Its last round writes the output.
@@ -91,7 +117,7 @@ struct OtGateTile {
   size_t block_count = 0;
   Bytes pads;
   MutableBytes state;  // Kept between the rounds.
-  // In the side's first round: for each block, one block of each input. The bits above the input ring are arbitrary.
+  // In the side's first round: for each block, the halves of each input. The bits above the input ring are arbitrary.
   std::span<const uint32_t> input;
   Bytes received;
   MutableBytes message;
@@ -107,6 +133,10 @@ class OtGate {
   const OtGateCost& get_cost() const { return programs_[0].cost; }
   size_t get_memory_bytes() const;
   size_t get_input_count() const { return programs_[0].input_count; }
+  const GateRings& get_rings() const { return programs_[0].rings; }
+  // The blocks of 32-bit words in a tile's input and output, for each of its blocks.
+  size_t count_input_halves() const { return get_input_count() * count_halves(get_rings().input_bits); }
+  size_t count_output_halves() const { return count_halves(get_rings().output_bits); }
   // Whether the gate also gives XOR shares of an out-of-range bit.
   bool has_range_bit() const { return programs_[0].has_range_bit; }
   const std::vector<OtSlot>& get_slots(Side side) const { return programs_[side].slots; }

@@ -53,10 +53,19 @@ bool is_acyclic(const std::vector<std::vector<uint32_t>>& successors) {
 
 }  // namespace
 
-OtGateBuilder::OtGateBuilder(Side side, size_t input_count) : side_(side) {
+OtGateBuilder::OtGateBuilder(Side side, size_t input_count, const GateRings& rings, CircuitKind kind)
+    : side_(side), rings_(rings), circuit_(kind) {
+  TWINFER_CHECK(std::max(rings.input_bits, rings.output_bits) <= kMaxOtGateRingBits);
   advance_round(1, 1);
+  size_t load_count = 0;
+  const auto load_half = [&] {
+    return circuit_.record_word(describe_access(Opcode::kLoad, kValuesPort, load_count++ * kPlanesPerWord));
+  };
   for (size_t index = 0; index < input_count; ++index) {
-    inputs_.push_back(circuit_.record_word(describe_access(Opcode::kLoad, kValuesPort, index * kPlanesPerWord)));
+    Word& input = inputs_.emplace_back(load_half());
+    if (count_halves(rings.input_bits) > 1) {
+      input.high = load_half().operand;
+    }
   }
 }
 
@@ -113,15 +122,22 @@ OtIndex OtGateBuilder::start_ot(Side receiver) {
 
 std::array<Operand, 2> OtGateBuilder::draw_pads(OtIndex ot_index, unsigned bit_count, bool is_word) {
   OtSlot& slot = slots_[ot_index];
-  TWINFER_CHECK(bit_count > 0 && (slot.pad_bits == 0 || (!slot.is_word && !is_word)));
-  slot.is_word = is_word;
+  TWINFER_CHECK(bit_count > 0 && bit_count <= kPadWordBits);
+  auto word = std::ranges::find_if(slot.pad_words, [&](const PadWord& candidate) {
+    return !is_word && !candidate.is_packed && candidate.bit_count < kPadWordBits;
+  });
+  if (word == slot.pad_words.end()) {
+    word = slot.pad_words.insert(word, {.is_packed = is_word});
+  }
+  word->bit_count += bit_count;
   slot.pad_bits += bit_count;
-  cost_.max_pad_bits = std::max(cost_.max_pad_bits, slot.pad_bits);
+  cost_.max_pad_bits = std::max<unsigned>(cost_.max_pad_bits,
+                                          (slot.pad_words.size() - 1) * kPadWordBits + slot.pad_words.back().bit_count);
 
   const uint16_t receiver_plane = allocate_planes(slot.receiver, bit_count);
   const uint16_t sender_plane = allocate_planes(1 - slot.receiver, 2 * bit_count);
   const auto load_pad = [&](size_t pad_index, uint16_t plane) {
-    slot.pad_planes[pad_index].push_back(plane);
+    word->planes[pad_index].push_back(plane);
     return circuit_.record_instruction(describe_load(kCorrectionsPort, plane, bit_count, is_word));
   };
   if (side_ != slot.receiver) {
@@ -130,6 +146,21 @@ std::array<Operand, 2> OtGateBuilder::draw_pads(OtIndex ot_index, unsigned bit_c
   const Operand pad = load_pad(0, receiver_plane);
   mask_edges_.emplace_back(pad.node_index, get_choice(ot_index).operand.node_index);
   return {pad, pad};
+}
+
+std::array<Word, 2> OtGateBuilder::draw_word_pads(OtIndex ot_index, unsigned bit_count,
+                                                  std::span<const Operand> plaintexts) {
+  std::array<Word, 2> pads{Word{&circuit_}, Word{&circuit_}};
+  for (unsigned offset = 0; offset < bit_count; offset += kPadWordBits) {
+    const std::array<Operand, 2> halves = draw_pads(ot_index, std::min(bit_count - offset, kPadWordBits), true);
+    for (size_t pad_index = 0; pad_index < 2; ++pad_index) {
+      (offset == 0 ? pads[pad_index].operand : pads[pad_index].high.emplace()) = halves[pad_index];
+      for (const Operand& plaintext : side_ == get_receiver(ot_index) ? plaintexts.first(0) : plaintexts) {
+        mask_edges_.emplace_back(halves[pad_index].node_index, plaintext.node_index);
+      }
+    }
+  }
+  return pads;
 }
 
 void OtGateBuilder::open_choice(OtIndex ot_index, Bit bit) {
@@ -178,28 +209,32 @@ Word OtGateBuilder::multiply_word(const Commitment& commitment, Word factor, uns
 Correction OtGateBuilder::send_correction(std::span<const OtIndex> ot_indexes, std::span<const OtIndex> selectors,
                                           Word factor, unsigned bit_count, std::optional<Bit> bit_factor) {
   const Side receiver = get_receiver(ot_indexes[0]);
+  std::vector<Operand> plaintexts{factor.operand};
+  if (factor.high) {
+    plaintexts.push_back(*factor.high);
+  }
+  if (bit_factor) {
+    plaintexts.push_back(bit_factor->operand);
+  }
   std::vector<Bit> choices;
   std::array<std::vector<Word>, 2> pads;
   for (const OtIndex ot_index : ot_indexes) {
     TWINFER_CHECK(get_receiver(ot_index) == receiver);
     choices.push_back(get_choice(ot_index));
-    const std::array<Operand, 2> operands = draw_pads(ot_index, bit_count + (bit_factor ? 1 : 0), true);
-    for (size_t pad_index = 0; pad_index < 2; ++pad_index) {
-      pads[pad_index].push_back({&circuit_, operands[pad_index]});
-      if (side_ != receiver) {
-        mask_edges_.emplace_back(operands[pad_index].node_index, factor.operand.node_index);
-        if (bit_factor) {
-          mask_edges_.emplace_back(operands[pad_index].node_index, bit_factor->operand.node_index);
-        }
-      }
-    }
+    const std::array<Word, 2> words = draw_word_pads(ot_index, bit_count + (bit_factor ? 1 : 0), plaintexts);
+    pads[0].push_back(words[0]);
+    pads[1].push_back(words[1]);
   }
   Correction correction{receiver,
-                        0,
+                        messages_.size(),
+                        count_halves(bit_count),
                         select_by_openings(selectors, choices),
                         {select_by_openings(selectors, pads[0]), select_by_openings(selectors, pads[1])}};
-  correction.message_index =
-      send_message(1 - receiver, (factor + correction.pads[0] - correction.pads[1]).operand, bit_count, true);
+  const Word masked_factor = factor + correction.pads[0] - correction.pads[1];
+  for (unsigned offset = 0; offset < bit_count; offset += kPadWordBits) {
+    send_message(1 - receiver, get_half(masked_factor, offset / kPadWordBits).operand,
+                 std::min(bit_count - offset, kPadWordBits), true);
+  }
   if (bit_factor) {
     const auto extract_bit_pad = [bit_count](Word pad) { return extract_plane(pad, bit_count); };
     std::ranges::transform(correction.pads, correction.bit_pads.begin(), extract_bit_pad);
@@ -218,7 +253,10 @@ Bit OtGateBuilder::share_bit_product(const Correction& correction, Bit opening) 
 }
 
 Word OtGateBuilder::share_product(const Correction& correction, Bit opening) {
-  const Word word{&circuit_, read_message(correction.message_index)};
+  Word word{&circuit_, read_message(correction.message_index)};
+  if (correction.half_count > 1) {
+    word.high = read_message(correction.message_index + 1);
+  }
   const auto& [pad_0, pad_1] = correction.pads;
   if (side_ == correction.receiver) {
     return select_word(opening, -pad_0, pad_0) + (opening ^ correction.choice) * word;
@@ -263,25 +301,36 @@ Status OtGateBuilder::check_masks() const {
 
 OtGateProgram OtGateBuilder::compile_program(Word output_share) {
   TWINFER_CHECK(check_masks().is_ok());
-  circuit_.record_word(describe_access(Opcode::kStore, kValuesPort, 0), {output_share.operand});
+  for (size_t index = 0; index < count_halves(rings_.output_bits); ++index) {
+    circuit_.record_word(describe_access(Opcode::kStore, kValuesPort, index * kPlanesPerWord),
+                         {get_half(output_share, index).operand});
+  }
   if (range_bit_) {
     circuit_.record_instruction(describe_access(Opcode::kStore, kRangeBitPort, 0), {range_bit_->operand});
   }
   return {get_cost(),
           inputs_.size(),
+          rings_,
           slots_,
           {messages_.begin(), messages_.end()},
           circuit_.compile_rounds(),
           range_bit_.has_value()};
 }
 
-std::shared_ptr<const OtGate> build_ot_gate(const OtGateDescription& description, size_t input_count) {
+std::shared_ptr<const OtGate> build_ot_gate(const OtGateDescription& description, size_t input_count,
+                                            const GateRings& rings) {
   BySide<OtGateProgram> programs;
   for (Side side = 0; side < 2; ++side) {
-    OtGateBuilder builder(side, input_count);
+    OtGateBuilder builder(side, input_count, rings);
     programs[side] = builder.compile_program(description(builder));
   }
   return std::make_shared<const OtGate>(std::move(programs));
+}
+
+OtGateCost count_ot_gate_cost(const OtGateDescription& description, size_t input_count) {
+  OtGateBuilder builder(0, input_count, {}, CircuitKind::kUnrecorded);
+  description(builder);
+  return builder.get_cost();
 }
 
 }  // namespace twinfer::protocol

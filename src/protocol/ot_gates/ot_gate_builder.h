@@ -41,7 +41,8 @@ struct Commitment {
 // A sent word. The members are private to the builder.
 struct Correction {
   Side receiver = 0;
-  size_t message_index = 0;
+  size_t message_index = 0;  // Of the lower half. The upper one is the next message.
+  size_t half_count = 1;
   Bit choice;
   std::array<Word, 2> pads;
   // Of a bit that was sent beside the word.
@@ -51,7 +52,9 @@ struct Correction {
 
 class OtGateBuilder {
  public:
-  OtGateBuilder(Side side, size_t input_count);
+  OtGateBuilder(Side side, size_t input_count, const GateRings& rings = {})
+      : OtGateBuilder(side, input_count, rings, rings.is_wide() ? CircuitKind::kWide : CircuitKind::kNarrow) {}
+  OtGateBuilder(Side side, size_t input_count, const GateRings& rings, CircuitKind kind);
 
   Side get_side() const { return side_; }
   Word get_input(size_t input_index = 0) const { return inputs_[input_index]; }
@@ -80,7 +83,7 @@ class OtGateBuilder {
   // Additive shares of the committed bit times the sender's `factor`, modulo 2^bit_count. Sends `bit_count` bits.
   Word multiply_word(const Commitment& commitment, Word factor, unsigned bit_count);
 
-  // Sends `bit_count` bits on an OT that has no other correction. May precede open_choice().
+  // Sends `bit_count` bits, under one or two words of the pads. May precede open_choice().
   // A `bit_factor` takes one more bit, under the next bit of the pads.
   Correction send_correction(OtIndex ot_index, Word factor, unsigned bit_count, std::optional<Bit> bit_factor = {}) {
     return send_correction({&ot_index, 1}, {}, factor, bit_count, bit_factor);
@@ -121,11 +124,14 @@ class OtGateBuilder {
   uint16_t allocate_planes(Side side, unsigned plane_count);
   // The next unused bits of the OT's pads. At the receiver, both are the chosen pad.
   std::array<Operand, 2> draw_pads(OtIndex ot_index, unsigned bit_count, bool is_word);
+  // The same for words of up to 64 bits, which mask `plaintexts`.
+  std::array<Word, 2> draw_word_pads(OtIndex ot_index, unsigned bit_count, std::span<const Operand> plaintexts);
   size_t send_message(Side source, Operand value, unsigned bit_count, bool is_word);
   Operand read_message(size_t message_index);
   void advance_round(Side side, size_t round_index);
 
   Side side_;
+  GateRings rings_;
   Circuit circuit_;
   std::vector<Word> inputs_;
   std::optional<Bit> range_bit_;
@@ -142,6 +148,9 @@ class OtGateBuilder {
 // Returns this side's share of the output.
 using OtGateDescription = std::function<Word(OtGateBuilder&)>;
 
-std::shared_ptr<const OtGate> build_ot_gate(const OtGateDescription& description, size_t input_count = 1);
+std::shared_ptr<const OtGate> build_ot_gate(const OtGateDescription& description, size_t input_count = 1,
+                                            const GateRings& rings = {});
+// Much faster than building the gate.
+OtGateCost count_ot_gate_cost(const OtGateDescription& description, size_t input_count = 1);
 
 }  // namespace twinfer::protocol

@@ -30,7 +30,7 @@ class OtGateExactnessTest : public GateExactnessTest {
     const bool is_enumerated = specification.input_bits <= 7;
     const std::vector<int64_t> inputs =
         is_enumerated ? enumerate_inputs(specification) : sample_inputs(specification, sample_count);
-    Words expected(inputs.size());
+    std::vector<uint64_t> expected(inputs.size());
     std::ranges::transform(inputs, expected.begin(), [&](int64_t x) {
       return specification.compute_expected(x) & (get_power(specification.output_bits) - 1);
     });
@@ -38,7 +38,7 @@ class OtGateExactnessTest : public GateExactnessTest {
                 expected)
         << specification.description << " input_bits=" << specification.input_bits
         << " output_bits=" << specification.output_bits;
-    for (Side side = 0; side < 2; ++side) {
+    for (Side side = 0; side < 2 && !gate.get_rings().is_wide(); ++side) {
       EXPECT_LE(gate.get_pad_bytes_per_block(side) * kMaxPieceBlockCount, kMaxChunkBytes);
     }
   }
@@ -138,9 +138,34 @@ TEST_F(OtGateExactnessTest, TruncateIsExactForAllWidths) {
   }
 }
 
+TEST_F(OtGateExactnessTest, RequantizeAndTruncateAreExactInWideRings) {
+  for (unsigned input_bits = 33; input_bits <= kMaxOtGateRingBits; ++input_bits) {
+    for (const CostWeights& weights : kWeightCases) {
+      const auto bits = static_cast<unsigned>(draw_number(1, 30));
+      const auto output_bits = static_cast<unsigned>(draw_number(1, kMaxOtGateRingBits));
+      const unsigned max_shift = input_bits - bits - 3;
+      const GuardBit guard_bit = kGuardBitCases[draw_number(0, 1)];
+      const RequantizeWidths widths{input_bits, static_cast<unsigned>(draw_number(0, max_shift)), bits, output_bits};
+      expect_exact(*create_ot_requantize_gate(widths, guard_bit, weights), specify_requantize(widths), 2048);
+      const TruncateWidths truncation{input_bits - bits - 1, bits + 1, std::max(bits + 1, output_bits)};
+      expect_exact(*create_ot_truncate_gate(truncation, guard_bit, weights), specify_truncate(truncation), 2048);
+    }
+  }
+}
+
+// A program is untrusted, so no legal width may exceed a limit of the builder.
+TEST_F(OtGateExactnessTest, RequantizeIsExactWithTheWidestFields) {
+  for (const auto& [shift, activation_bits] : {std::pair{52U, 1U}, {0U, 1U}, {22U, 31U}, {1U, 31U}}) {
+    for (const CostWeights& weights : kWeightCases) {
+      const RequantizeWidths widths{kMaxOtGateRingBits, shift, activation_bits, kMaxOtGateRingBits, RangeCheck::kUpper};
+      expect_exact(*create_ot_requantize_gate(widths, GuardBit::kPresent, weights), specify_requantize(widths));
+    }
+  }
+}
+
 TEST_F(OtGateExactnessTest, ReduceIsExactForAllWidths) {
   for (unsigned input_bits = 1; input_bits < 32; ++input_bits) {
-    for (const unsigned output_bits : {input_bits + 1, 32U}) {
+    for (const unsigned output_bits : {input_bits + 1, 32U, 33 + input_bits % 24}) {
       const Specification specification = specify_reduce(input_bits, output_bits);
       for (const CostWeights& weights : kWeightCases) {
         expect_exact(*create_ot_reduce_gate(input_bits, output_bits, weights), specification);
@@ -162,12 +187,12 @@ TEST_F(OtGateExactnessTest, WideningRectifyGivesTheLargerOfTwoValuesForAllWidths
     const Specification values{.input_bits = input_bits, .maximum = get_power(input_bits - 1)};
     const std::vector<int64_t> rights = sample_inputs(values, 4096);
     std::vector<int64_t> differences = sample_inputs(values, rights.size());
-    Words expected;
+    std::vector<uint64_t> expected;
     for (size_t index = 0; index < rights.size(); ++index) {
       differences[index] = std::clamp(differences[index] - rights[index], 1 - values.maximum, values.maximum - 1);
       expected.push_back(rights[index] + std::max<int64_t>(differences[index], 0));
     }
-    for (const unsigned output_bits : {input_bits + 1, 32U}) {
+    for (const unsigned output_bits : {input_bits + 1, 32U, 33 + input_bits % 24}) {
       for (const CostWeights& weights : kWeightCases) {
         EXPECT_TRUE(evaluate_ot_gate(*create_ot_widening_rectify_gate(input_bits, output_bits, weights),
                                      {differences, rights}, input_bits, output_bits, generator_) == expected)
@@ -187,7 +212,7 @@ TEST_F(OtGateExactnessTest, ExtendIsExactForAllWidths) {
 }
 
 TEST_F(OtGateExactnessTest, BitProductIsExactForAllWidths) {
-  for (unsigned output_bits = 1; output_bits <= 32; ++output_bits) {
+  for (unsigned output_bits = 1; output_bits <= kMaxOtGateRingBits; ++output_bits) {
     const std::shared_ptr<const OtGate> gate = create_ot_bit_product_gate(output_bits);
     const BySide<Words> inputs{generate_words(512, generator_), generate_words(512, generator_)};
     const OtGateRun run = run_ot_gate(*gate, {{{inputs[0]}, {inputs[1]}}}, generate_ots(*gate, 512, generator_));

@@ -6,7 +6,7 @@
 //
 // Both parties take F and E as the integer sums of their two messages, and compute the product with one more bit than
 // the ring. Both products then have the parity of F * E, so the halves add up exactly if one party rounds up and the
-// other down. A ring of 32 bits has no spare bit and takes two products, for the same offset:
+// other down. A ring that fills its words has no spare bit and takes two products, for the same offset:
 //
 //   z_i = bias_i + B_i * (E + 2 A_i) + F * (A_i + E at one party, A_i at the other).
 //
@@ -26,7 +26,7 @@ namespace twinfer::protocol {
 
 struct OpenedInput {
   Tensor operand;                        // E + 2 A_i. Its offset buffer holds the dealer's A_1 - A_0.
-  std::optional<Tensor> second_operand;  // Only in a ring of 32 bits.
+  std::optional<Tensor> second_operand;  // Only in a ring that fills its words.
   std::vector<size_t> opening_indexes;   // Of the parts, in PairBundleLayout::openings. Only in Mode::kPair.
 };
 

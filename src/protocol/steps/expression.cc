@@ -17,10 +17,11 @@ int64_t get_source_index(const std::vector<int32_t>& sources, size_t index) {
 }
 
 // Adds `term` to `output`, which starts at `elements.begin`.
-void accumulate_term(const Term& term, std::span<const uint32_t> input, const ring::Shape& shape, ring::Range elements,
-                     std::span<uint32_t> output) {
+template <ring::RingWord Word>
+void accumulate_term(const Term& term, std::span<const Word> input, const ring::Shape& shape, ring::Range elements,
+                     std::span<Word> output) {
   if (is_elementwise(term, shape)) {
-    ring::multiply_add(input.subspan(elements.begin, elements.get_size()), term.multiplier,
+    ring::multiply_add(input.subspan(elements.begin, elements.get_size()), static_cast<Word>(term.multiplier),
                        output.first(elements.get_size()));
     return;
   }
@@ -33,7 +34,7 @@ void accumulate_term(const Term& term, std::span<const uint32_t> input, const ri
     const size_t end = std::min(first_element + source.channel_count, elements.end);
     if (row != kOutsideInput && column != kOutsideInput && begin < end) {
       const size_t source_begin = (row * source.width + column) * source.channel_count + (begin - first_element);
-      ring::multiply_add(input.subspan(source_begin, end - begin), term.multiplier,
+      ring::multiply_add(input.subspan(source_begin, end - begin), static_cast<Word>(term.multiplier),
                          output.subspan(begin - elements.begin, end - begin));
     }
   }
@@ -74,7 +75,7 @@ Expression concatenate_tensors(std::span<const Tensor> parts) {
   return result;
 }
 
-void add_expression(Expression& sum, const Expression& addend, uint32_t multiplier) {
+void add_expression(Expression& sum, const Expression& addend, int64_t multiplier) {
   TWINFER_CHECK(sum.shape == addend.shape);
   sum.constant += multiplier * addend.constant;
   for (Term term : addend.terms) {
@@ -83,7 +84,7 @@ void add_expression(Expression& sum, const Expression& addend, uint32_t multipli
   }
 }
 
-Expression add_constant(Expression expression, uint32_t constant) {
+Expression add_constant(Expression expression, int64_t constant) {
   expression.constant += constant;
   return expression;
 }
@@ -128,25 +129,31 @@ std::vector<Dependency> list_dependencies(const Expression& expression) {
   return dependencies;
 }
 
+template <ring::RingWord Word>
 void evaluate_share(const Expression& expression, TensorStore& tensors, bool adds_constant, ring::Range blocks,
-                    std::span<uint32_t> output) {
-  std::ranges::fill(output, adds_constant ? expression.constant : 0);
+                    std::span<Word> output) {
+  std::ranges::fill(output, adds_constant ? static_cast<Word>(expression.constant) : 0);
   for (const Term& term : expression.terms) {
-    accumulate_term(term, tensors.get_buffer(term.tensor.share_buffer), expression.shape,
-                    get_unpadded_elements(expression.shape, blocks), output);
+    accumulate_term<Word>(term, tensors.get_buffer<Word>(term.tensor.share_buffer), expression.shape,
+                          get_unpadded_elements(expression.shape, blocks), output);
   }
 }
 
-void evaluate_offset(const Expression& expression, TensorStore& tensors, ring::Range blocks,
-                     std::span<uint32_t> output) {
+template <ring::RingWord Word>
+void evaluate_offset(const Expression& expression, TensorStore& tensors, ring::Range blocks, std::span<Word> output) {
   std::ranges::fill(output, 0);
   for (const Term& term : expression.terms) {
     if (term.tensor.offset_buffer) {
-      accumulate_term(term, tensors.get_buffer(*term.tensor.offset_buffer), expression.shape,
-                      get_unpadded_elements(expression.shape, blocks), output);
+      accumulate_term<Word>(term, tensors.get_buffer<Word>(*term.tensor.offset_buffer), expression.shape,
+                            get_unpadded_elements(expression.shape, blocks), output);
     }
   }
 }
+
+template void evaluate_share(const Expression&, TensorStore&, bool, ring::Range, std::span<uint32_t>);
+template void evaluate_share(const Expression&, TensorStore&, bool, ring::Range, std::span<uint64_t>);
+template void evaluate_offset(const Expression&, TensorStore&, ring::Range, std::span<uint32_t>);
+template void evaluate_offset(const Expression&, TensorStore&, ring::Range, std::span<uint64_t>);
 
 ring::Range get_element_rows(const ring::Shape& shape, ring::Range elements) {
   const size_t row_size = size_t{shape.width} * shape.channel_count;

@@ -30,7 +30,7 @@ inline constexpr int32_t kOutsideInput = -1;
 // multiplier * tensor[source_rows[row]][source_columns[column]][channel - first_channel], or 0 outside the tensor.
 struct Term {
   Tensor tensor;
-  uint32_t multiplier = 1;
+  uint64_t multiplier = 1;
   std::vector<int32_t> source_rows;     // Empty for the identity.
   std::vector<int32_t> source_columns;  // Empty for the identity.
   uint32_t first_channel = 0;
@@ -42,7 +42,7 @@ inline constexpr size_t kMaxInlinedTermCount = 4;
 struct Expression {
   ring::Shape shape;
   std::vector<Term> terms;
-  uint32_t constant = 0;
+  uint64_t constant = 0;
 };
 
 Expression create_expression(const Tensor& tensor);
@@ -51,8 +51,8 @@ Expression create_expression(const Tensor& tensor);
 Expression concatenate_tensors(std::span<const Tensor> parts);
 
 // sum += multiplier * addend. The shapes are equal.
-void add_expression(Expression& sum, const Expression& addend, uint32_t multiplier);
-Expression add_constant(Expression expression, uint32_t constant);
+void add_expression(Expression& sum, const Expression& addend, int64_t multiplier);
+Expression add_constant(Expression expression, int64_t constant);
 
 // The tensor, if `expression` is nothing else.
 const Tensor* find_plain_tensor(const Expression& expression);
@@ -65,10 +65,11 @@ std::vector<BufferIndex> list_offset_buffers(const Expression& expression);
 std::vector<Dependency> list_dependencies(const Expression& expression);
 
 // `output` holds exactly `blocks`. Exactly one party adds the constant.
+template <ring::RingWord Word>
 void evaluate_share(const Expression& expression, TensorStore& tensors, bool adds_constant, ring::Range blocks,
-                    std::span<uint32_t> output);
-void evaluate_offset(const Expression& expression, TensorStore& tensors, ring::Range blocks,
-                     std::span<uint32_t> output);
+                    std::span<Word> output);
+template <ring::RingWord Word>
+void evaluate_offset(const Expression& expression, TensorStore& tensors, ring::Range blocks, std::span<Word> output);
 
 // The rows of `shape` that contain `elements`, which may extend into the padding.
 ring::Range get_element_rows(const ring::Shape& shape, ring::Range elements);

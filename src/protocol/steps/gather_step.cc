@@ -8,17 +8,20 @@ namespace {
 struct GatherStep {
   model::GatherMap map;
   size_t element_count = 0;
+  unsigned word_bits = 32;
 
   ring::Range get_elements(ring::Range blocks) const {
     return {get_block_elements(blocks).begin, std::min(get_block_elements(blocks).end, element_count)};
   }
 
   void gather_blocks(TensorStore& tensors, BufferIndex input, BufferIndex output, ring::Range blocks) const {
-    const std::span<const uint32_t> source = tensors.get_buffer(input);
-    visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
-      const std::span<uint32_t> values = tensors.get_blocks(output, piece);
-      map.gather_elements(source.data(), get_elements(piece), values.data());
-      tensors.get_tensor_checksum(output).add_values(values);
+    visit_word_type(word_bits, [&]<typename Word>(Word) {
+      const std::span<const Word> source = tensors.get_buffer<Word>(input);
+      visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
+        const std::span<Word> values = tensors.get_blocks<Word>(output, piece);
+        map.gather_elements(source.data(), get_elements(piece), values.data());
+        tensors.get_tensor_checksum(output).add_values(values);
+      });
     });
   }
 };
@@ -26,7 +29,8 @@ struct GatherStep {
 }  // namespace
 
 Tensor apply_gather(PlanBuilder& builder, const model::Gather& gather, const Tensor& input, const ring::Shape& shape) {
-  const auto step = std::make_shared<const GatherStep>(GatherStep{model::GatherMap(gather), shape.get_element_count()});
+  const auto step = std::make_shared<const GatherStep>(
+      GatherStep{model::GatherMap(gather), shape.get_element_count(), builder.get_word_bits()});
   const size_t word_count = get_padded_element_count(shape);
   const BufferIndex output = builder.add_party_buffer(word_count);
   Stage stage{.name = "gather", .unit_count = count_blocks(word_count)};

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "protocol/backends/gate_backend.h"
-#include "ring/elementwise.h"
 
 namespace twinfer::protocol {
 namespace {
 
-Expression add_expressions(Expression sum, const Expression& addend, uint32_t multiplier = 1) {
+Expression add_expressions(Expression sum, const Expression& addend, int64_t multiplier = 1) {
   add_expression(sum, addend, multiplier);
   return sum;
 }
@@ -36,25 +35,25 @@ Expression reduce_to_range(PlanBuilder& builder, const NarrowRing& ring, const E
 }
 
 // min(value, maximum) = value - max(value - maximum, 0).
-Expression clamp_to_range(PlanBuilder& builder, const NarrowRing& ring, uint32_t maximum, const Expression& input,
+Expression clamp_to_range(PlanBuilder& builder, const NarrowRing& ring, int64_t maximum, const Expression& input,
                           unsigned output_bits) {
   const unsigned value_bits = ring.bit_count - 1;
-  const uint64_t level_count = uint64_t{maximum - ring.minimum} + 1;
+  const int64_t level_count = maximum - ring.minimum + 1;
   // The difference needs one more bit than the values. Release 0.1.0 wrote at most 14.
-  if (level_count >= uint64_t{1} << std::min(value_bits, output_bits) || ring.bit_count > 32) {
+  if (level_count >= int64_t{1} << std::min(value_bits, output_bits) || ring.bit_count > 32) {
     return reduce_to_range(builder, ring, input, output_bits);
   }
   const Expression value = reduce_to_range(builder, ring, input, ring.bit_count);
   const Expression excess = builder.get_backend().apply_rectify(
       builder, ring.bit_count, ring.bit_count, add_constant(value, -maximum), builder.get_weights(value));
-  return widen_ring(builder, ring, add_expressions(value, excess, ring::kMinusOne), output_bits);
+  return widen_ring(builder, ring, add_expressions(value, excess, -1), output_bits);
 }
 
 // max(left, right) = right + max(left - right, 0).
 Expression select_larger(PlanBuilder& builder, const NarrowRing& ring, const Expression& left, const Expression& right,
                          unsigned output_bits, size_t parallel_element_count) {
   const CostWeights weights = builder.get_weights(left.shape.get_element_count() + parallel_element_count);
-  const Expression difference = add_expressions(left, right, ring::kMinusOne);
+  const Expression difference = add_expressions(left, right, -1);
   const GateBackend& backend = builder.get_backend();
   if (output_bits > ring.bit_count) {
     if (auto larger = backend.apply_widening_rectify(builder, ring, output_bits, difference, right, weights)) {

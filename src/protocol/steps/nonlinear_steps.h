@@ -14,7 +14,7 @@ struct Accumulator {
 
 // Values in [minimum, minimum + 2^(bit_count - 1)), which are shared modulo 2^bit_count.
 struct NarrowRing {
-  uint32_t minimum = 0;
+  int64_t minimum = 0;
   unsigned bit_count = 0;
 };
 
@@ -26,7 +26,7 @@ Expression widen_ring(PlanBuilder& builder, const NarrowRing& ring, const Expres
 Expression reduce_to_range(PlanBuilder& builder, const NarrowRing& ring, const Expression& input, unsigned output_bits);
 
 // The same, but a value above `maximum` then becomes `maximum`. That takes two more gates, unless the range ends there.
-Expression clamp_to_range(PlanBuilder& builder, const NarrowRing& ring, uint32_t maximum, const Expression& input,
+Expression clamp_to_range(PlanBuilder& builder, const NarrowRing& ring, int64_t maximum, const Expression& input,
                           unsigned output_bits);
 
 // max(left, right) modulo 2^max(ring.bit_count, output_bits), for |left - right| < 2^(ring.bit_count - 1). Only a wider

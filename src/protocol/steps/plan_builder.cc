@@ -27,14 +27,15 @@ ByRole<size_t> get_pad_bytes_per_block(const PadRecord& record) {
 
 }  // namespace
 
-PlanBuilder::PlanBuilder(model::Program program, Mode mode, const LinkProfile& link)
-    : backend_(mode == Mode::kPair ? get_ot_backend() : get_dealer_backend(program.conversion)),
+PlanBuilder::PlanBuilder(model::Program program, Mode mode, const LinkProfile& link, unsigned word_bits)
+    : backend_(mode == Mode::kPair || word_bits > 32 ? get_ot_backend() : get_dealer_backend(program.conversion)),
       cost_model_(program, mode, link),
       plan_(std::make_shared<Plan>()),
       layout_(std::make_shared<Layout>()) {
   plan_->node_costs.resize(program.nodes.size());
   plan_->program = std::move(program);
   plan_->mode = mode;
+  plan_->word_bits = word_bits;
   plan_->link = link;
 }
 
@@ -45,8 +46,13 @@ void PlanBuilder::add_gate(const Gate& gate, const std::vector<Expression>& inpu
   plan_->memory_bytes += gate.get_memory_bytes();
 }
 
+void PlanBuilder::add_gate(const OtGate& gate) {
+  transcript_.add_gate(gate);
+  plan_->memory_bytes += gate.get_memory_bytes();
+}
+
 BufferIndex PlanBuilder::add_party_buffer(size_t word_count) {
-  plan_->scan_buffers.push_back({word_count * sizeof(uint32_t)});
+  plan_->scan_buffers.push_back({word_count * get_word_bits() / 8});
   return declare_buffer(layout_->party_buffers, word_count);
 }
 
@@ -129,15 +135,15 @@ uint32_t PlanBuilder::add_weight_layer(unsigned ring_bits) {
   Cost& cost = plan_->node_costs[node_index_];
   cost.weight_mask_bytes = layer.unit_count * layer.message_bytes_per_unit;
   cost.multiplication_count = shape.get_weight_count() * shape.output.height * shape.output.width;
-  plan_->weights_memory_bytes += count_products(ring_bits) * ring::get_prepared_byte_count(shape);
+  plan_->weights_memory_bytes +=
+      count_products(ring_bits, get_word_bits()) * ring::get_prepared_byte_count(shape, get_word_bits() / 8);
   plan_->weight_layers.push_back(layer);
   layout_->weight_ring_bits.push_back(ring_bits);
   return static_cast<uint32_t>(plan_->weight_layers.size() - 1);
 }
 
 PadRecord PlanBuilder::count_ots(std::shared_ptr<const OtGate> gate, Role first_role, size_t block_count) {
-  transcript_.add_gate(*gate);
-  plan_->memory_bytes += gate->get_memory_bytes();
+  add_gate(*gate);
   transcript_.add_integers({first_role, block_count});
   PadRecord record{std::move(gate), first_role};
   for (const Role role : kRoles) {
@@ -311,8 +317,10 @@ void PlanBuilder::compute_digest() {
   }
   for (size_t layer_index = 0; const WeightLayer& layer : plan_->weight_layers) {
     transcript_.add_integers({layer.node_index, layer.unit_count, layer.message_bytes_per_unit});
-    transcript_.add_convolution(model::get_convolution_shape(plan_->program, layer.node_index),
-                                std::min(layout_->weight_ring_bits[layer_index++] + 1, 32U));
+    visit_word_type(get_word_bits(), [&]<typename Word>(Word) {
+      transcript_.add_convolution<Word>(model::get_convolution_shape(plan_->program, layer.node_index),
+                                        std::min(layout_->weight_ring_bits[layer_index++] + 1, get_word_bits()));
+    });
   }
   plan_->digest = transcript_.get_digest();
 }
@@ -329,12 +337,6 @@ std::shared_ptr<const Plan> PlanBuilder::finish_plan(size_t expression_bytes) &&
   }
   plan_->layout = std::move(layout_);
   return std::move(plan_);
-}
-
-void take_words(PartyState& state, const Material& material, ring::Range piece, unsigned bit_count,
-                std::span<uint32_t> words) {
-  ring::unpack_bits(state.chunks.get_piece(material, piece), bit_count, words);
-  state.chunks.consume_piece(material, piece);
 }
 
 size_t get_padded_element_count(const ring::Shape& shape) {

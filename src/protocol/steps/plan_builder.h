@@ -18,16 +18,20 @@ class GateBackend;
 
 class PlanBuilder {
  public:
-  PlanBuilder(model::Program program, Mode mode, const LinkProfile& link);
+  PlanBuilder(model::Program program, Mode mode, const LinkProfile& link, unsigned word_bits);
 
   const model::Program& get_program() const { return plan_->program; }
   Mode get_mode() const { return plan_->mode; }
+  // Each step has a form for either word type. See visit_word_type().
+  unsigned get_word_bits() const { return plan_->word_bits; }
   const GateBackend& get_backend() const { return backend_; }
   // For gates of the current node that run in the same flights, on `element_count` elements in total.
   CostWeights get_weights(size_t element_count) const { return cost_model_.get_weights(node_index_, element_count); }
   CostWeights get_weights(const Expression& input) const { return get_weights(input.shape.get_element_count()); }
   // Adds a gate of Mode::kDealer to the plan's digest and memory.
   void add_gate(const Gate& gate, const std::vector<Expression>& inputs);
+  // The same for a gate whose OTs the dealer supplies.
+  void add_gate(const OtGate& gate);
   // What is added from now on counts toward this node.
   void begin_node(model::TensorIndex node_index);
 
@@ -84,8 +88,12 @@ class PlanBuilder {
 };
 
 // Unpacks `piece` of a material of `bit_count`-bit words, which is its last use.
+template <ring::RingWord Word>
 void take_words(PartyState& state, const Material& material, ring::Range piece, unsigned bit_count,
-                std::span<uint32_t> words);
+                std::span<Word> words) {
+  ring::unpack_bits(state.chunks.get_piece(material, piece), bit_count, words);
+  state.chunks.consume_piece(material, piece);
+}
 
 size_t get_padded_element_count(const ring::Shape& shape);
 

@@ -7,7 +7,6 @@
 #include "model/window.h"
 #include "protocol/steps/local_steps.h"
 #include "protocol/steps/nonlinear_steps.h"
-#include "ring/elementwise.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -94,7 +93,7 @@ HittingSet select_hitting_set(WindowSources& windows, uint32_t input_length) {
 // `parallel_gate_count` other gates of the tournament are at the level of this call's last one.
 Expression select_largest(PlanBuilder& builder, const model::MaxPool& pool, std::span<const Expression> candidates,
                           unsigned ring_bits, size_t parallel_gate_count = 0) {
-  const NarrowRing ring{static_cast<uint32_t>(pool.minimum), get_difference_bits(pool)};
+  const NarrowRing ring{pool.minimum, get_difference_bits(pool)};
   if (candidates.size() == 1) {
     return widen_ring(builder, ring, candidates[0], ring_bits);
   }
@@ -189,7 +188,7 @@ Expression apply_narrow_max_pool(PlanBuilder& builder, const ring::Window& windo
   // max(x, 0) = x + max(-x, 0), for the elements in both sets.
   const ring::Shape grid{static_cast<uint32_t>(rows.sources.size()), static_cast<uint32_t>(columns.sources.size()),
                          input.shape.channel_count};
-  const Expression negated{grid, {{values, ring::kMinusOne, rows.sources, columns.sources}}};
+  const Expression negated{grid, {{values, UINT64_MAX, rows.sources, columns.sources}}};
   const size_t window_count = size_t{input.shape.height} * output_shape.width * output_shape.channel_count;
   Term correction{.tensor = store_expression(builder, select_larger(builder, ring, negated, {grid}, 0, window_count)),
                   .source_rows = rows.positions};

@@ -7,6 +7,21 @@
 #include "protocol/testing/ideal_bundle.h"
 
 namespace twinfer::protocol::testing {
+namespace {
+
+std::array<RingArray, 2> share_high_words(std::span<const uint32_t> words, const std::array<RingArray, 2>& low_shares,
+                                          RandomSource& random) {
+  if (words.empty()) {
+    return {};
+  }
+  std::array<RingArray, 2> shares = share_values(words, random);
+  for (size_t index = 0; index < words.size(); ++index) {
+    shares[1][index] -= (uint64_t{low_shares[0][index]} + low_shares[1][index]) >> 32;
+  }
+  return shares;
+}
+
+}  // namespace
 
 std::array<RingArray, 2> share_values(std::span<const uint32_t> values, RandomSource& random) {
   std::array<RingArray, 2> shares{RingArray(values.size()), RingArray(values.size())};
@@ -24,8 +39,11 @@ PartyModels create_party_models(const model::CompiledModel& model, RandomSource&
   for (const model::NodeParameters& node : model.parameters) {
     std::array<RingArray, 2> weights = share_values(node.weights, random);
     std::array<RingArray, 2> bias = share_values(node.bias, random);
+    std::array<RingArray, 2> high_weights = share_high_words(node.high_weights, weights, random);
+    std::array<RingArray, 2> high_bias = share_high_words(node.high_bias, bias, random);
     for (size_t party = 0; party < 2; ++party) {
-      shares[party].push_back({std::move(weights[party]), std::move(bias[party])});
+      shares[party].push_back({std::move(weights[party]), std::move(bias[party]), std::move(high_weights[party]),
+                               std::move(high_bias[party])});
     }
   }
   return {std::make_shared<const PartyModel>(plan, std::move(shares[0])),

@@ -33,7 +33,7 @@ inline Specification specify_requantize(const RequantizeWidths& widths) {
       widths.output_bits,
       -(half_ring - 2 * range_size),
       half_ring - range_size - 1,
-      [widths](int64_t x) { return std::clamp<int64_t>(x >> widths.shift, 0, 1 << widths.activation_bits); }};
+      [widths](int64_t x) { return std::clamp<int64_t>(x >> widths.shift, 0, int64_t{1} << widths.activation_bits); }};
   if (const RangeCheck check = widths.range_check; check != RangeCheck::kNone) {
     specification.description += " range_check=" + std::to_string(static_cast<int>(check));
     specification.is_out_of_range = [=](int64_t x) {

@@ -12,32 +12,39 @@ class WordSource {
  public:
   explicit WordSource(RandomSource& random) : prg_(random.generate_seed()) {}
 
-  RingArray generate_words(size_t count) {
-    RingArray words(count_blocks(count) * ring::kBlockElementCount);
-    prg_.fill_words({}, word_offset_, words);
-    word_offset_ += words.size();
-    return words.size() == count ? std::move(words) : RingArray::copy_from(std::span(words).first(count));
+  template <ring::RingWord Word = uint32_t>
+  SecretArray<Word> generate_words(size_t count) {
+    SecretArray<Word> words(count_blocks(count) * ring::kBlockElementCount);
+    const MutableBytes bytes(reinterpret_cast<uint8_t*>(words.data()), words.size() * sizeof(Word));
+    prg_.fill_bytes({}, byte_offset_, bytes);
+    byte_offset_ += bytes.size();
+    return words.size() == count ? std::move(words) : SecretArray<Word>::copy_from(std::span(words).first(count));
   }
 
  private:
   ring::Prg prg_;
-  size_t word_offset_ = 0;
+  size_t byte_offset_ = 0;
 };
 
 // Returns A_1 - A_0 of each convolution's whole input, where the leader has A_0.
-std::vector<RingArray> store_masks(ByRole<BundleDraft*> drafts, Role leader_role, WordSource& source) {
+template <ring::RingWord Word>
+std::vector<SecretArray<Word>> store_masks(ByRole<BundleDraft*> drafts, Role leader_role, WordSource& source) {
   const PairBundleLayout& layout = drafts[0]->get_layout();
-  std::vector<RingArray> differences;
+  std::vector<SecretArray<Word>> differences;
   differences.reserve(layout.products.size());
   for (const ProductRecord& product : layout.products) {
-    differences.push_back(RingArray::create_zeroed(product.shape.input.get_element_count()));
+    differences.push_back(SecretArray<Word>::create_zeroed(product.shape.input.get_element_count()));
   }
   for (size_t opening_index = 0; opening_index < layout.openings.size(); ++opening_index) {
     const OpeningRecord& opening = layout.openings[opening_index];
-    ByRole<RingArray> masks;
+    ByRole<SecretArray<Word>> masks;
     for (const Role role : kRoles) {
-      masks[role] = source.generate_words(opening.shape.get_element_count());
-      drafts[role]->store_mask(opening_index, 0, masks[role]);
+      masks[role] = source.generate_words<Word>(opening.shape.get_element_count());
+      if constexpr (ring::kWordBits<Word> == 32) {
+        drafts[role]->store_mask(opening_index, 0, masks[role]);
+      } else {
+        drafts[role]->store_wide_mask(opening_index, 0, masks[role]);
+      }
     }
     for (const OpeningUse& use : opening.uses) {
       const size_t channel_count = layout.products[use.weight_layer].shape.input.channel_count;
@@ -60,14 +67,14 @@ void store_ideal_pads(ByRole<BundleDraft*> drafts, RandomSource& random) {
     const size_t block_count = drafts[0]->get_layout().count_ot_blocks(receiver_role);
     for (size_t block_index = 0; block_index < block_count; ++block_index) {
       const RingArray choices = source.generate_words(ring::kBlockElementCount);
-      const std::array pads{source.generate_words(choices.size()), source.generate_words(choices.size())};
-      RingArray chosen_pads(choices.size());
-      for (size_t index = 0; index < choices.size(); ++index) {
-        chosen_pads[index] = pads[choices[index] & 1][index];
+      const size_t word_count = drafts[0]->get_pad_word_count(receiver_role, block_index) * choices.size();
+      const std::array pads{source.generate_words(word_count), source.generate_words(word_count)};
+      RingArray chosen_pads(word_count);
+      for (size_t index = 0; index < word_count; ++index) {
+        chosen_pads[index] = pads[choices[index % ring::kBlockElementCount] & 1][index];
       }
-      drafts[receiver_role]->store_receiver_pads(block_index, OtBlockWords(choices), OtBlockWords(chosen_pads));
-      drafts[get_other_role(receiver_role)]->store_sender_pads(block_index, OtBlockWords(pads[0]),
-                                                               OtBlockWords(pads[1]));
+      drafts[receiver_role]->store_receiver_pads(block_index, OtBlockWords(choices), chosen_pads);
+      drafts[get_other_role(receiver_role)]->store_sender_pads(block_index, pads[0], pads[1]);
     }
   }
   for (BundleDraft* draft : drafts) {
@@ -75,42 +82,54 @@ void store_ideal_pads(ByRole<BundleDraft*> drafts, RandomSource& random) {
   }
 }
 
-std::vector<RingArray> compute_products(const PairBundleLayout& layout, const DealerWeightMask& weight_mask,
-                                        const std::vector<RingArray>& mask_differences) {
-  std::vector<RingArray> products(layout.products.size());
+template <ring::RingWord Word>
+std::vector<SecretArray<Word>> compute_products(const PairBundleLayout& layout, const DealerWeightMask& weight_mask,
+                                                const std::vector<SecretArray<Word>>& mask_differences) {
+  std::vector<SecretArray<Word>> products(layout.products.size());
   for (uint32_t layer_index = 0; layer_index < products.size(); ++layer_index) {
     const ring::Shape& shape = layout.products[layer_index].shape.output;
-    RingArray& sum = products[layout.products[layer_index].sum_layer.value_or(layer_index)];
+    SecretArray<Word>& sum = products[layout.products[layer_index].sum_layer.value_or(layer_index)];
     if (sum.empty()) {
-      sum = RingArray::create_zeroed(shape.get_element_count());
+      sum = SecretArray<Word>::create_zeroed(shape.get_element_count());
     }
-    weight_mask.load_layer(layer_index)
+    weight_mask.load_layer<Word>(layer_index)
         ->accumulate_region(mask_differences[layer_index], sum, {{0, shape.height}, {0, shape.channel_count}});
   }
   return products;
 }
 
+template <ring::RingWord Word>
 void store_ideal_triples(ByRole<BundleDraft*> drafts, const DealerWeightMask& weight_mask, Role leader_role,
                          RandomSource& random) {
   WordSource source(random);
-  const std::vector<RingArray> products =
-      compute_products(drafts[0]->get_layout(), weight_mask, store_masks(drafts, leader_role, source));
+  const std::vector<SecretArray<Word>> products =
+      compute_products(drafts[0]->get_layout(), weight_mask, store_masks<Word>(drafts, leader_role, source));
   for (uint32_t layer_index = 0; layer_index < products.size(); ++layer_index) {
     const size_t count = products[layer_index].size();
     if (count == 0) {
       continue;
     }
-    ByRole<RingArray> shares{source.generate_words(count), RingArray(count)};
+    ByRole<SecretArray<Word>> shares{source.generate_words<Word>(count), SecretArray<Word>(count)};
     const ByRole<RingArray> guard_bits{source.generate_words(count), source.generate_words(count)};
     for (size_t index = 0; index < count; ++index) {
       shares[1][index] =
           products[layer_index][index] - shares[0][index] - (guard_bits[0][index] & guard_bits[1][index] & 1);
     }
     for (const Role role : kRoles) {
-      drafts[role]->store_product(layer_index, 0, shares[role], guard_bits[role]);
+      if constexpr (ring::kWordBits<Word> == 32) {
+        drafts[role]->store_product(layer_index, 0, shares[role], guard_bits[role]);
+      } else {
+        drafts[role]->store_wide_product(layer_index, 0, shares[role], guard_bits[role]);
+      }
     }
   }
 }
+
+template std::vector<RingArray> compute_products(const PairBundleLayout&, const DealerWeightMask&,
+                                                 const std::vector<RingArray>&);
+template std::vector<ring::WideRingArray> compute_products(const PairBundleLayout&, const DealerWeightMask&,
+                                                           const std::vector<ring::WideRingArray>&);
+template void store_ideal_triples<uint32_t>(ByRole<BundleDraft*>, const DealerWeightMask&, Role, RandomSource&);
 
 void remove_guard_bits(ByRole<BundleDraft*> drafts) {
   const std::vector<GuardRecord>& guards = drafts[0]->get_layout().guards;
@@ -130,7 +149,9 @@ ByRole<BundleHalf> generate_ideal_bundle(const Plan& plan, const DealerWeightMas
                                          RandomSource& random) {
   ByRole<BundleDraft> drafts{BundleDraft(plan.pair_bundle, kRole0), BundleDraft(plan.pair_bundle, kRole1)};
   store_ideal_pads({&drafts[0], &drafts[1]}, random);
-  store_ideal_triples({&drafts[0], &drafts[1]}, weight_mask, leader_role, random);
+  visit_word_type(plan.word_bits, [&]<typename Word>(Word) {
+    store_ideal_triples<Word>({&drafts[0], &drafts[1]}, weight_mask, leader_role, random);
+  });
   remove_guard_bits({&drafts[0], &drafts[1]});
   return {BundleHalf{random.generate_seed(), kRole0, std::move(drafts[0]).release_chunks()},
           BundleHalf{random.generate_seed(), kRole1, std::move(drafts[1]).release_chunks()}};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/ot_gates/halves.h"
 #include "protocol/tensor_store.h"
 #include "ring/prg.h"
 
@@ -16,19 +17,43 @@ BlockWords load_block(const Words& words, size_t block_index) {
   return block;
 }
 
+// `get_pad` takes an index within the block.
+template <typename GetPad>
+RingArray split_pads(const OtSlot& slot, const GetPad& get_pad) {
+  RingArray words(slot.pad_words.size() * ring::kBlockElementCount);
+  unsigned offset = 0;
+  for (uint32_t* position = words.begin(); const PadWord& word : slot.pad_words) {
+    for (size_t index = 0; index < ring::kBlockElementCount; ++index) {
+      *position++ = static_cast<uint32_t>(get_pad(index) >> offset);
+    }
+    offset += word.bit_count;
+  }
+  return words;
+}
+
+Pads generate_pads(const OtSlot& slot, size_t count, std::mt19937_64& generator) {
+  Pads pads(count);
+  for (unsigned offset = 0; offset < slot.pad_bits; offset += kPadWordBits) {
+    std::ranges::transform(pads, generate_words(count, generator), pads.begin(),
+                           [](Pad pad, uint32_t word) { return pad << kPadWordBits | word; });
+  }
+  return pads;
+}
+
 Buffer store_pads(const OtGate& gate, Side side, const std::vector<SlotOts>& ots, size_t block_index) {
   Buffer planes(gate.get_pad_bytes_per_block(side));
   for (size_t slot_index = 0; slot_index < ots.size(); ++slot_index) {
     const OtSlot& slot = gate.get_slots(side)[slot_index];
     const BlockWords choices = load_block(ots[slot_index].choices, block_index);
-    std::array pads{load_block(ots[slot_index].pads[0], block_index), load_block(ots[slot_index].pads[1], block_index)};
+    const auto get_pad = [&](size_t pad_index, size_t index) {
+      return ots[slot_index].pads[pad_index][block_index * ring::kBlockElementCount + index];
+    };
     if (side == slot.receiver) {
-      for (size_t index = 0; index < choices.size(); ++index) {
-        pads[0][index] = pads[choices[index] & 1][index];
-      }
-      slot.store_receiver_pads(choices, pads[0], planes);
+      slot.store_receiver_pads(
+          choices, split_pads(slot, [&](size_t index) { return get_pad(choices[index] & 1, index); }), planes);
     } else {
-      slot.store_sender_pads(pads[0], pads[1], planes);
+      slot.store_sender_pads(split_pads(slot, std::bind_front(get_pad, 0)),
+                             split_pads(slot, std::bind_front(get_pad, 1)), planes);
     }
   }
   return planes;
@@ -62,10 +87,10 @@ Words generate_words(size_t count, std::mt19937_64& generator) {
 }
 
 std::vector<SlotOts> generate_ots(const OtGate& gate, size_t element_count, std::mt19937_64& generator) {
-  std::vector<SlotOts> ots(gate.get_slots(0).size());
-  for (SlotOts& slot : ots) {
-    slot = {generate_words(element_count, generator),
-            {generate_words(element_count, generator), generate_words(element_count, generator)}};
+  std::vector<SlotOts> ots;
+  for (const OtSlot& slot : gate.get_slots(0)) {
+    ots.push_back({generate_words(element_count, generator),
+                   {generate_pads(slot, element_count, generator), generate_pads(slot, element_count, generator)}});
   }
   return ots;
 }
@@ -83,7 +108,8 @@ OtGateRun run_ot_gate(const OtGate& gate, const BySide<std::vector<Words>>& inpu
       for (size_t index = 0; index < count_blocks(input.size()); ++index) {
         std::ranges::copy(load_block(inputs[side][index], block_index), &input[index * ring::kBlockElementCount]);
       }
-      RingArray output(round_index == gate.get_last_round_index(side) ? ring::kBlockElementCount : 0);
+      RingArray output(
+          round_index == gate.get_last_round_index(side) ? gate.count_output_halves() * ring::kBlockElementCount : 0);
       Buffer message(gate.get_message_bytes_per_block(side, round_index));
       Buffer range_plane(!output.empty() && gate.has_range_bit() ? kPlaneBytes : 0);
       gate.evaluate_round(side, round_index,
@@ -94,40 +120,55 @@ OtGateRun run_ot_gate(const OtGate& gate, const BySide<std::vector<Words>>& inpu
         run.range_bits[side].insert(run.range_bits[side].end(), bits.begin(), bits.end());
       }
       record_flight(gate, round_index, message, errors, run);
-      run.outputs[side].insert(run.outputs[side].end(), output.begin(), output.end());
+      if (!output.empty()) {
+        run.outputs[side].resize((block_index + 1) * ring::kBlockElementCount);
+        join_halves<uint64_t>(output, std::span(run.outputs[side]).last(ring::kBlockElementCount));
+      }
       received = std::move(message);
     }
   }
   return run;
 }
 
-Words evaluate_ot_gate(const OtGate& gate, const std::vector<std::vector<int64_t>>& inputs, unsigned input_bits,
-                       unsigned output_bits, std::mt19937_64& generator, const OtMutation& mutate) {
+std::vector<Words> split_inputs(const OtGate& gate, const std::vector<std::vector<uint64_t>>& inputs) {
+  std::vector<Words> halves;
+  for (const std::vector<uint64_t>& input : inputs) {
+    for (unsigned shift = 0; shift < gate.get_rings().input_bits; shift += 32) {
+      std::ranges::transform(input, std::back_inserter(halves.emplace_back()),
+                             [shift](uint64_t word) { return static_cast<uint32_t>(word >> shift); });
+    }
+  }
+  return halves;
+}
+
+std::vector<uint64_t> evaluate_ot_gate(const OtGate& gate, const std::vector<std::vector<int64_t>>& inputs,
+                                       unsigned input_bits, unsigned output_bits, std::mt19937_64& generator,
+                                       const OtMutation& mutate) {
   const size_t element_count = count_blocks(inputs[0].size()) * ring::kBlockElementCount;
-  BySide<std::vector<Words>> shares;
-  for (const std::vector<int64_t>& input : inputs) {
-    const Words& first = shares[0].emplace_back(generate_words(element_count, generator));
-    Words& second = shares[1].emplace_back(generate_words(element_count, generator));
-    for (size_t index = 0; index < input.size(); ++index) {
-      second[index] = input[index] - first[index] + (uint64_t{second[index]} << input_bits);
+  BySide<std::vector<std::vector<uint64_t>>> words;
+  for (std::vector<std::vector<uint64_t>>& side_words : words) {
+    side_words.assign(gate.get_input_count(), std::vector<uint64_t>(element_count));
+    for (std::vector<uint64_t>& input_words : side_words) {
+      std::ranges::generate(input_words, std::ref(generator));
     }
   }
-  if (gate.get_input_count() > inputs.size()) {
-    for (std::vector<Words>& side_shares : shares) {
-      side_shares.push_back(generate_words(element_count, generator));
-    }
-    for (size_t index = 0; index < element_count; ++index) {
-      shares[0][0][index] -= shares[0][1][index] & shares[1][1][index] & 1;
+  const bool has_guard_bit = gate.get_input_count() > inputs.size();
+  for (size_t input_index = 0; input_index < inputs.size(); ++input_index) {
+    for (size_t index = 0; index < inputs[input_index].size(); ++index) {
+      uint64_t& second = words[1][input_index][index];
+      second = inputs[input_index][index] - words[0][input_index][index] + (second << input_bits) -
+               (has_guard_bit ? words[0][1][index] & words[1][1][index] & 1 : 0);
     }
   }
+  const BySide<std::vector<Words>> shares{split_inputs(gate, words[0]), split_inputs(gate, words[1])};
   std::vector<SlotOts> ots = generate_ots(gate, element_count, generator);
   if (mutate) {
     mutate(ots);
   }
   const OtGateRun run = run_ot_gate(gate, shares, ots);
-  Words outputs(inputs[0].size());
+  std::vector<uint64_t> outputs(inputs[0].size());
   for (size_t index = 0; index < outputs.size(); ++index) {
-    outputs[index] = (run.outputs[0][index] + run.outputs[1][index]) & UINT32_MAX >> (32 - output_bits);
+    outputs[index] = (run.outputs[0][index] + run.outputs[1][index]) & ring::get_ring_mask<uint64_t>(output_bits);
   }
   return outputs;
 }

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <memory>
+#include <variant>
 
 #include "lattice/triple_reader.h"
 #include "pipeline/job.h"
@@ -16,7 +17,8 @@ namespace twinfer::supply {
 // What the bundles of one weight mask need. Its destruction wipes Cost::mask_memory_bytes.
 struct DigestedMask {
   std::shared_ptr<const TriplePlan> plan;
-  lattice::MaskWriter writer;
+  // In the words of the scheme's layout.
+  std::variant<lattice::MaskWriter, lattice::BasicMaskWriter<uint64_t>> writer;
   lattice::PartnerDigests partner_digests;
 };
 
@@ -49,10 +51,21 @@ class TripleJob final : public pipeline::Job {
   Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
 
  private:
+  template <ring::RingWord Word>
+  struct Exchange {
+    Exchange(const DigestedMask& mask, protocol::Role role, RandomSource& random);
+
+    lattice::BasicBundleWriter<Word> writer;
+    lattice::BasicTripleReader<Word> reader;
+  };
+
+  template <ring::RingWord Word>
+  Status run_exchange_task(Exchange<Word>& exchange, const pipeline::JobTask& task, Bytes received,
+                           MutableBytes message);
+
   std::shared_ptr<const DigestedMask> mask_;
   std::shared_ptr<protocol::BundleDraft> draft_;
-  lattice::BundleWriter writer_;
-  lattice::TripleReader reader_;
+  std::variant<std::unique_ptr<Exchange<uint32_t>>, std::unique_ptr<Exchange<uint64_t>>> exchange_;
   std::atomic<size_t> finished_task_count_ = 0;
 };
 

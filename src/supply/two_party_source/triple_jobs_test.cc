@@ -8,7 +8,9 @@
 #include "lattice/testing/parameters.h"
 #include "lattice/testing/reference_polynomials.h"
 #include "model/testing/test_models.h"
+#include "model/testing/wide_models.h"
 #include "pipeline/testing/job_runner.h"
+#include "protocol/tensor_store.h"
 #include "protocol/testing/ideal_bundle.h"
 #include "supply/two_party_source/guard_bit_job.h"
 
@@ -61,8 +63,9 @@ class TriplePair {
     return pipeline::testing::run_job_pair({&first, &second}, seed_)[0];
   }
 
-  Words read_material(Role role, const protocol::Material& material, unsigned ring_bits) {
-    Words words(material.block_count * ring::kBlockElementCount);
+  template <ring::RingWord Word = uint32_t>
+  std::vector<Word> read_material(Role role, const protocol::Material& material, unsigned ring_bits) {
+    std::vector<Word> words(material.block_count * ring::kBlockElementCount);
     for (size_t block = 0; block < material.block_count; ++block) {
       ring::unpack_bits(chunks_[role]->get_piece(material, {block, block + 1}), ring_bits,
                         std::span(words).subspan(block * ring::kBlockElementCount, ring::kBlockElementCount));
@@ -72,15 +75,21 @@ class TriplePair {
 
   // Compares the last bundle with the product that a dealer computes from the same seeds.
   size_t count_wrong_products() {
+    return protocol::visit_word_type(plan_->word_bits, [&]<typename Word>(Word) { return count_wrong_words<Word>(); });
+  }
+
+  template <ring::RingWord Word>
+  size_t count_wrong_words() {
+    using Words = std::vector<Word>;
     const protocol::PairBundleLayout& layout = get_layout();
-    std::vector<RingArray> inputs;
+    std::vector<SecretArray<Word>> inputs;
     inputs.reserve(layout.products.size());
     for (const protocol::ProductRecord& product : layout.products) {
-      inputs.push_back(RingArray::create_zeroed(product.shape.input.get_element_count()));
+      inputs.push_back(SecretArray<Word>::create_zeroed(product.shape.input.get_element_count()));
     }
     for (const protocol::OpeningRecord& opening : layout.openings) {
-      const ByRole<Words> masks{read_material(0, opening.mask, opening.ring_bits),
-                                read_material(1, opening.mask, opening.ring_bits)};
+      const ByRole<Words> masks{read_material<Word>(0, opening.mask, opening.ring_bits),
+                                read_material<Word>(1, opening.mask, opening.ring_bits)};
       const size_t part_size = opening.shape.channel_count;
       for (const auto [layer, first_channel] : opening.uses) {
         for (size_t index = 0; index < opening.shape.get_element_count(); ++index) {
@@ -90,20 +99,20 @@ class TriplePair {
       }
     }
     const protocol::DealerWeightMask weight_mask(*plan_, mask_seeds_[0], mask_seeds_[1], protocol::WeightUse::kOnce);
-    const std::vector<RingArray> products = protocol::testing::compute_products(layout, weight_mask, inputs);
+    const std::vector<SecretArray<Word>> products = protocol::testing::compute_products(layout, weight_mask, inputs);
     size_t wrong_count = 0;
     for (size_t layer = 0; layer < inputs.size(); ++layer) {
       const protocol::ProductRecord& product = layout.products[layer];
-      const RingArray& expected = products[layer];
+      const SecretArray<Word>& expected = products[layer];
       ByRole<Words> guard_bits{Words(expected.size()), Words(expected.size())};
       if (product.guard_bits) {
-        guard_bits = {read_material(0, *product.guard_bits, 1), read_material(1, *product.guard_bits, 1)};
+        guard_bits = {read_material<Word>(0, *product.guard_bits, 1), read_material<Word>(1, *product.guard_bits, 1)};
       }
-      const ByRole<Words> shares{read_material(0, product.share, product.ring_bits),
-                                 read_material(1, product.share, product.ring_bits)};
+      const ByRole<Words> shares{read_material<Word>(0, product.share, product.ring_bits),
+                                 read_material<Word>(1, product.share, product.ring_bits)};
       for (size_t index = 0; index < expected.size(); ++index) {
-        const uint32_t actual = shares[0][index] + shares[1][index] + guard_bits[0][index] * guard_bits[1][index];
-        wrong_count += (actual - expected[index]) << (32 - product.ring_bits) != 0 ? 1 : 0;
+        const Word actual = shares[0][index] + shares[1][index] + guard_bits[0][index] * guard_bits[1][index];
+        wrong_count += (actual - expected[index]) << (ring::kWordBits<Word> - product.ring_bits) != 0 ? 1 : 0;
       }
     }
     return wrong_count;
@@ -152,14 +161,22 @@ TEST(TripleJobsTest, RandomGraphsAreExactInRandomTaskOrders) {
   }
 }
 
+TEST(TripleJobsTest, RandomModelsWithWideRingsAreExact) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    expect_exact_bundles(
+        model::testing::widen_rings(model::testing::build_random_model(seed), lattice::kMaxRingBits, seed),
+        lattice::kStandardParameters, seed);
+  }
+}
+
 TEST(TripleJobsTest, AFlippedBitInAnyArrayOfAMaskFailsTheJob) {
   TriplePair pair(model::testing::build_tiny_model(1).manifest.program, lattice::testing::kSmallParameters, 1);
   pair.exchange_digests();
   const DigestedMask& mask = pair.get_mask(0);
+  const auto& writer = std::get<lattice::MaskWriter>(mask.writer);
   for (const std::span<const std::byte> array :
-       {std::as_bytes(mask.writer.get_weights(0)), std::as_bytes(mask.writer.get_blinding_secrets(0, 0)),
-        std::as_bytes(mask.writer.get_polynomials().get_batch(0)),
-        std::as_bytes(mask.partner_digests.get_batch(0, 0))}) {
+       {std::as_bytes(writer.get_weights(0)), std::as_bytes(writer.get_blinding_secrets(0, 0)),
+        std::as_bytes(writer.get_polynomials().get_batch(0)), std::as_bytes(mask.partner_digests.get_batch(0, 0))}) {
     const_cast<std::byte&>(array[0]) ^= std::byte{1};
     const Status status = pair.run_leaders_triple_job();
     EXPECT_THAT(status.is_ok() ? "" : status.get_error().message, ::testing::HasSubstr("changed in memory"));
@@ -238,7 +255,8 @@ TEST(TripleJobsTest, ACraftedDigestChangesNoLatticeMessageOfItsReceiver) {
   const model::Program program = std::move(builder).build_model("pointwise", {output}).manifest.program;
   TriplePair partner(program, lattice::kStandardParameters, 1);
   partner.exchange_digests();
-  const lattice::Transcript digest = lattice::testing::craft_digest(partner.get_mask(0).writer, 7);
+  const lattice::Transcript digest =
+      lattice::testing::craft_digest(std::get<lattice::MaskWriter>(partner.get_mask(0).writer), 7);
 
   const VictimView honest = observe_victim({program, lattice::kStandardParameters, 1}, {}, 0);
   const VictimView attacked = observe_victim({program, lattice::kStandardParameters, 1}, digest, 0);

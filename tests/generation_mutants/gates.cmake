@@ -1,0 +1,7 @@
+# Mistakes in the OT gates and in a dealer's OTs that leave every result exact.
+add_test_mutant(dealt_ots_of_one_gate protocol TwoGatesShareNoOt protocol/ot_gates/dealt_pads.cc
+                "{dealt.gate_index, 0}" "{0, 0}")
+add_test_mutant(dealt_ots_of_one_block protocol ThePartnersSecretsAreIndependent protocol/ot_gates/dealt_pads.cc
+                "blocks.begin * bytes_per_block, pads" "0, pads")
+add_test_mutant(reused_upper_pad protocol EachReceivedBitHasItsOwnMask protocol/ot_gates/ot_gate.cc
+                "pads = pads.subspan(ring::kBlockElementCount)" "(void)0")
