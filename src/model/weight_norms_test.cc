@@ -48,7 +48,7 @@ TEST(WeightNormsTest, StoredSharesAddUpModulo2To64AndHaveUniformHighWords) {
   const std::array<ModelShare, 2> written = *share_model(model, {});
   const std::array shares{*parse_share(serialize_share(written[0])), *parse_share(serialize_share(written[1]))};
   size_t weight_count = 0;
-  std::array<int, 2> one_counts{};
+  std::array<double, 2> one_counts{};
   for (size_t node = 0; node < model.parameters.size(); ++node) {
     EXPECT_TRUE(model.parameters[node].high_weights.empty() && shares[0].parameters[node].high_bias.empty());
     for (size_t index = 0; index < model.parameters[node].weights.size(); ++index, ++weight_count) {
@@ -56,8 +56,8 @@ TEST(WeightNormsTest, StoredSharesAddUpModulo2To64AndHaveUniformHighWords) {
       for (const size_t party : {0, 1}) {
         const NodeParameters& share = shares[party].parameters[node];
         sum += static_cast<uint64_t>(join_words(share.weights, share.high_weights, index));
-        one_counts[party] += std::popcount(share.high_weights[index] ^ share.weights[index]) +
-                             std::popcount(share.high_weights[index]);
+        one_counts[party] +=
+            std::popcount(share.high_weights[index] ^ share.weights[index]) + std::popcount(share.high_weights[index]);
       }
       ASSERT_EQ(static_cast<int64_t>(sum), static_cast<int32_t>(model.parameters[node].weights[index]));
     }

@@ -24,6 +24,8 @@ struct BundleHalf {
   Role role = kRole0;
   std::vector<Buffer> chunks;                 // Of the sizes Plan::chunk_byte_counts[role].
   std::shared_ptr<ChunkChecksums> checksums;  // Of all `chunks`. Null if they are not checked.
+  // Whether the parties hold shares of W * A in place of C. See steps/convolution_step.h.
+  bool omits_mask_products = false;
 };
 
 // Whether a weight mask serves one bundle or several.

@@ -34,6 +34,7 @@ struct PartyState {
   ChunkStore chunks;
   TensorStore tensors;
   RangeSum range_sum;
+  bool omits_mask_products = false;  // See BundleHalf.
 };
 
 struct StageAction {

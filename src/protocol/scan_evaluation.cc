@@ -18,11 +18,12 @@ ScanEvaluation::ScanEvaluation(std::shared_ptr<const PartyModel> model, std::sha
   const size_t chunk_count = plan.chunk_byte_counts[bundle.role].size();
   TWINFER_CHECK(bundle.chunks.size() == chunk_count);
   TWINFER_CHECK(input_share.size() == plan.program.nodes[0].shape.get_element_count());
-  state_.reset(new State{model,
-                         weights,
-                         {*model, *weights, ring::Prg(bundle.seed), bundle.role,
-                          ChunkStore(bundle.role, std::move(bundle.chunks), std::move(bundle.checksums)),
-                          TensorStore(plan.layout->party_buffers, plan.word_bits), RangeSum(range_key)}});
+  state_.reset(new State{
+      model,
+      weights,
+      {*model, *weights, ring::Prg(bundle.seed), bundle.role,
+       ChunkStore(bundle.role, std::move(bundle.chunks), std::move(bundle.checksums)),
+       TensorStore(plan.layout->party_buffers, plan.word_bits), RangeSum(range_key), bundle.omits_mask_products}});
   visit_word_type(plan.word_bits, [&]<typename Word>(Word) {
     const std::span<Word> input = state_->party.tensors.get_buffer<Word>(plan.layout->input_buffer);
     std::ranges::copy(input_share, input.begin());

@@ -27,18 +27,6 @@ uint64_t compute_share_checksum(const model::Parameters& shares, std::span<const
   return checksum;
 }
 
-// Copies the weights from `first_index` on, and zeros after the last.
-template <ring::RingWord Word>
-void load_weight_shares(const model::NodeParameters& share, size_t first_index, std::span<Word> output) {
-  const size_t count = std::min(output.size(), share.weights.size() - first_index);
-  std::fill(std::copy_n(&share.weights[first_index], count, output.begin()), output.end(), 0);
-  if constexpr (ring::kWordBits < Word >> 32) {
-    for (size_t index = 0; index < count; ++index) {
-      output[index] |= Word{share.high_weights[first_index + index]} << 32;
-    }
-  }
-}
-
 }  // namespace
 
 PartyModel::PartyModel(std::shared_ptr<const Plan> plan, model::Parameters shares)
@@ -54,6 +42,21 @@ PartyModel::PartyModel(std::shared_ptr<const Plan> plan, model::Parameters share
                                              shares_[index].high_bias.size() == shares_[index].bias.size()));
   }
 }
+
+template <ring::RingWord Word>
+void PartyModel::load_weights(size_t layer_index, size_t first_index, std::span<Word> output) const {
+  const model::NodeParameters& share = shares_[plan_->weight_layers[layer_index].node_index];
+  const size_t count = std::min(output.size(), share.weights.size() - first_index);
+  std::fill(std::copy_n(&share.weights[first_index], count, output.begin()), output.end(), 0);
+  if constexpr (std::is_same_v<Word, uint64_t>) {
+    TWINFER_CHECK(share.high_weights.size() == share.weights.size());
+    for (size_t index = 0; index < count; ++index) {
+      output[index] |= Word{share.high_weights[first_index + index]} << 32;
+    }
+  }
+}
+
+template void PartyModel::load_weights(size_t, size_t, std::span<uint64_t>) const;
 
 size_t PartyModel::get_share_bytes() const {
   size_t byte_count = 0;
@@ -90,8 +93,7 @@ struct OpenedWeights::State {
   void mask_weights(size_t layer_index, ring::Range piece, std::span<Word> mask, std::span<Word> output) const {
     TWINFER_CHECK(prg.has_value());
     const size_t first_index = get_block_elements(piece).begin;
-    load_weight_shares(model->get_shares()[model->get_plan().weight_layers[layer_index].node_index], first_index,
-                       output);
+    model->load_weights(layer_index, first_index, output);
     expand_weight_mask(*prg, layer_index, first_index, mask);
     ring::subtract_in_ring(mask, get_ring_bits(layer_index), output);
   }

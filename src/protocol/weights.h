@@ -22,6 +22,9 @@ class PartyModel {
 
   const Plan& get_plan() const { return *plan_; }
   const model::Parameters& get_shares() const { return shares_; }
+  // Copies a weight layer's W_i from `first_index` on, and zeros after the last. 64-bit words need high words.
+  template <ring::RingWord Word>
+  void load_weights(size_t layer_index, size_t first_index, std::span<Word> output) const;
   size_t get_share_bytes() const;
   // Whether the shares still have the checksums that they had at the construction.
   bool has_intact_weights() const;

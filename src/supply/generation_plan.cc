@@ -21,8 +21,7 @@ Result<std::shared_ptr<const GenerationPlan>> create_generation_plan(const proto
                                                                      const pipeline::Options& options,
                                                                      size_t worker_count, size_t max_schedule_bytes) {
   GenerationPlan generation{.layout = plan.pair_bundle};
-  TWINFER_ASSIGN_OR_RETURN(generation.triples,
-                           TriplePlan::create(*generation.layout, *parameters.lattice, max_schedule_bytes));
+  TWINFER_ASSIGN_OR_RETURN(generation.triples, TriplePlan::create(plan, *parameters.lattice, max_schedule_bytes));
   generation.pads = create_pad_plan(*parameters.ot, *generation.layout);
   const pipeline::JobDescription guard_bits = describe_guard_bit_job(*generation.layout);
 

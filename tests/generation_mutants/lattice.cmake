@@ -1,18 +1,20 @@
 # Mistakes that leave every triple exact.
-set(write "exchange.writer.run_task(task.unit_index, std::bind_front(get<kStoreIndex>(kMaskStores), draft_.get()), message)")
-set(hint "(mask_->partner_digests.get_batch(0, 0)[0] > 0) + 2 * (mask_->partner_digests.get_batch(0, 0)[8] > 0)")
-add_test_mutant(hint_from_digest supply ACraftedDigestChangesNo supply/two_party_source/triple_jobs.cc "${write}"
-                "${write}, message.empty() || (message[0] ^= ${hint})")
+set(write "std::bind_front(get<kStoreIndex>(kMaskStores), draft_.get()), message)")
+set(digests "mask_->get_party<Scheme>().digests.get_batch(0, 0)")
+set(hint "${write}, message.empty() || (message[0] ^= (${digests}[0] > 0) + 2 * (${digests}[8] > 0) + 4 * (${digests}[16] > 0))")
+add_test_mutant(hint_from_digest supply ACraftedDigestChangesNo supply/two_party_source/triple_jobs.cc "${write}" "${hint}")
+add_test_mutant(hint_from_digest_sum supply CraftedShortFractionsChangeNo supply/two_party_source/triple_jobs.cc "${write}"
+                "${hint}")
 add_test_mutant(write_after_read lattice NoWriteTaskWaits lattice/schedule.cc
                 "add_dependencies({key_tasks[key_index / kLaneCount]})"
                 "add_dependencies({key_tasks[key_index / kLaneCount] + 1})")
-add_test_mutant(shared_blinding_secret lattice EveryDigestAndKey lattice/mask_writer.cc
+add_test_mutant(shared_blinding_secret lattice EveryDigestAndKey lattice/panel_secrets.cc
                 "step.index * panel.blinding_secrets.size()" "0")
 add_test_mutant(shared_tile_secret lattice EveryDigestAndKey lattice/bundle_writer.cc
                 "sampler_, batch_index," "sampler_, 0,")
 add_test_mutant(fixed_lattice_seed lattice EveryDigestAndKey lattice/sampler.cc
                 "draw_accepted_bytes(prg_," "draw_accepted_bytes(ring::Prg(Seed{}),")
-add_test_mutant(repeated_digest lattice ADigestCannotBeWrittenTwice lattice/mask_writer.cc
+add_test_mutant(repeated_digest lattice ADigestCannotBeWrittenTwice lattice/panel_secrets.cc
                 "panel.blinding_secrets[step.part_index].empty()" "true")
 add_test_mutant(no_blinding_secret lattice ADigestHasTheWeights lattice/digest_sum.cc
                 "sampler.sample_secrets(sampler_index, secrets)" "std::ranges::fill(secrets, 0)")
@@ -34,11 +36,26 @@ add_test_mutant(biased_mask lattice AUniformSampleGives lattice/polynomial_kerne
 add_test_mutant(uncovered_pixels lattice EveryMaskBitVaries lattice/layout.cc
                 "int64_t end = static_cast<int64_t>(input_size)" "int64_t end = 1")
 
+set(short_writer lattice/short_fractions/short_mask_writer.cc)
+add_test_mutant(shared_short_secret lattice NoDigestOrKeyRepeats ${short_writer} "sample_secrets(sampler_index," "sample_secrets(0,")
+add_test_mutant(no_short_digest_error lattice AShortDigestHasIts ${short_writer} "convert_to_errors(words)"
+                "std::ranges::fill(words, 0)")
+add_test_mutant(no_short_sample_error lattice AShortSampleIsExact lattice/bundle_writer.cc "convert_to_errors(words)"
+                "std::ranges::fill(words, 0)")
+add_test_mutant(one_seed_for_both_widths model OneSeedGivesUnrelatedSharesWithAnd model/sharing.cc
+                "derive_seed(seed, checksum, \"mask\")" "seed")
+add_test_mutant(repeated_high_words model StoredSharesAddUp model/sharing.cc "stream.stream_index + 2" "stream.stream_index")
+
 # Mistakes that give wrong triples.
+add_test_mutant(understated_norm model SharingRefusesAnUnderstated model/sharing.cc
+                "verify_weight_norms(model.manifest.program, model.parameters)" "Status()")
+add_test_mutant(independent_short_uses lattice RepeatedUsesWithEqualWeights lattice/noise.cc "contribution.uses.size()" "1")
+add_test_mutant(unchecked_panel supply AFlippedBitInAnyArrayOfAMask lattice/short_fractions/short_triple_reader.cc
+                "digests_.count_damaged_arrays(writer_.get_mask(), step.index)" "0")
 add_test_mutant(narrow_scale lattice RandomNetworksAreExact lattice/triple_reader.cc
                 "static_cast<int>(opening.ring_bits)"
                 "layout_.layers[layout_.get_product(panel).use.layer_index].ring_bits")
-add_test_mutant(no_sign_extension lattice RandomNetworksAreExact lattice/mask_writer.cc
+add_test_mutant(no_sign_extension lattice RandomNetworksAreExact lattice/panel_secrets.cc
                 "ring::kWordBits<Word> - layer.ring_bits" "0")
 add_test_mutant(noise_of_one_part lattice ConcatenatedPartsShare lattice/noise.cc "noise.variance += 2 * static_cast"
                 "noise.variance = 2 * static_cast")

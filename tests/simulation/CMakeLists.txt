@@ -144,7 +144,7 @@ add_mutant(reused_bootstrap_secret CrashInEvery "single use" supply/two_party_so
            "random.fill_bytes" "${constant_random}.fill_bytes")
 add_mutant(reused_tree_roots CrashInEvery "single use" supply/two_party_source/pad_job.cc "random.generate_seed()" "Seed{}")
 add_mutant(reused_tile_secret CrashInEvery "single use" supply/two_party_source/triple_jobs.cc
-           "(mask.writer), random)" "(mask.writer), ${constant_random})")
+           "kRole1, random)" "kRole1, ${constant_random})")
 add_mutant(unchecked_ots seeds "single use" supply/two_party_source/two_party_source.cc
            "order.pads == Progress::kComplete" "order.pads != Progress::kWaiting")
 # This second protection would abort the mutant before the checker sees the violation.

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "model/testing/test_models.h"
+#include "model/weight_norms.h"
 #include "server/model_admission.h"
 #include "server/testing/pair_harness.h"
 
@@ -13,7 +14,7 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(700);
 
-model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
+model::CompiledModel build_network(ModelKind kind, uint64_t seed) {
   if (kind == ModelKind::kScaledResNet) {
     return model::testing::build_residual_model(seed, 80, 8, {1, 1, 2, 1, 2, 1, 2, 1});
   }
@@ -24,6 +25,15 @@ model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
     return model::testing::build_residual_model(seed, 12, 2);
   }
   return kind == ModelKind::kTiny ? model::testing::build_tiny_model(seed) : model::testing::build_random_model(seed);
+}
+
+// Half of the random models have no declared norms, like those of earlier releases.
+model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
+  model::CompiledModel model = build_network(kind, seed);
+  if (kind != ModelKind::kRandom || seed % 2 == 0) {
+    model::declare_weight_norms(model.manifest.program, model.parameters);
+  }
+  return model;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "client/canary_monitor.h"
 #include "lattice/testing/parameters.h"
 #include "model/testing/test_models.h"
+#include "model/weight_norms.h"
 #include "pipeline/frame.h"
 #include "pipeline/testing/job_runner.h"
 #include "ring/bit_packing.h"
@@ -153,6 +154,34 @@ TEST_F(SimulationTest, AFlippedBitInMaskedWeightsOrInALoadedShareCostsOnlyASessi
     EXPECT_EQ(count_successes(), 60) << "seed " << seed;
     EXPECT_EQ(get_checker().get_violation().value_or(""), "") << "seed " << seed;
   }
+}
+
+// F covers only the low words, and the digests read the shares until their job ends.
+TEST_F(SimulationTest, AFlippedHighBitOfAShareAfterItsOpeningCostsOnlyASession) {
+  scenario_.dealer_count = 0;
+  scenario_.model_kind = ModelKind::kLargeResidual;
+  scenario_.server.scans_per_weight_mask = 2;
+  scenario_.server.pool_bundle_count = 1;
+  start_simulation();
+  for (const size_t index : {0, 1}) {
+    get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
+  }
+  const auto model = get_node(0).process->server->get_catalog().get_versions().begin()->second->party_model;
+  const RingArray& words = model->get_shares()[model->get_plan().weight_layers.back().node_index].high_weights;
+  size_t digest_count = 0;
+  simulation_->get_environment().edit_payload = [&](const std::string& sender, const std::string& header,
+                                                    MutableBytes) {
+    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
+    const auto* job = frame.is_ok() ? std::get_if<pipeline::JobId>(&frame->flow) : nullptr;
+    if (sender == "pair0-party0" && job != nullptr && job->kind == pipeline::JobKind::kDigests && ++digest_count == 1) {
+      const_cast<uint32_t&>(words[0]) ^= 1;
+    }
+  };
+  offer_load(1, 6s, 60s);
+  EXPECT_TRUE(simulation_->run_until([&] { return count_successes() == 6; }, 60s));
+  simulation_->get_environment().edit_payload = nullptr;
+  EXPECT_FALSE(model->has_intact_weights());
+  EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
 TEST_F(SimulationTest, AFlippedBitInAPooledBundleCostsOnlyASession) {
@@ -330,13 +359,15 @@ class CorruptedTripleJob final : public pipeline::Job {
   size_t task_index_ = 0;
 };
 
-TEST(TripleCorruptionTest, AFlippedBitInAnyArrayOfATripleJobFailsIt) {
-  const auto plan = *protocol::create_plan(model::testing::build_tiny_model(1).manifest.program, protocol::Mode::kPair);
+void expect_flipped_bits_to_fail_triple_jobs(const model::CompiledModel& model) {
+  const auto plan = *protocol::create_plan(model.manifest.program, protocol::Mode::kPair);
   const std::shared_ptr<const supply::TriplePlan> triple_plan =
-      *supply::TriplePlan::create(*plan->pair_bundle, lattice::testing::kSmallParameters);
+      *supply::TriplePlan::create(*plan, lattice::testing::kSmallParameters);
   twinfer::testing::SeededRandom random(1);
-  supply::DigestJob first_digests(triple_plan, {}, random.generate_seed(), random);
-  supply::DigestJob second_digests(triple_plan, {}, random.generate_seed(), random);
+  const auto share =
+      std::make_shared<const protocol::PartyModel>(plan, std::move((*model::share_model(model, {}))[0].parameters));
+  supply::DigestJob first_digests(triple_plan, {}, random.generate_seed(), random, share);
+  supply::DigestJob second_digests(triple_plan, {}, random.generate_seed(), random, share);
   ASSERT_TRUE(pipeline::testing::run_job_pair({&first_digests, &second_digests})[0].is_ok());
   const auto run_jobs = [&](CorruptedTripleJob::Target target) {
     CorruptedTripleJob first(first_digests.get_mask(),
@@ -353,6 +384,13 @@ TEST(TripleCorruptionTest, AFlippedBitInAnyArrayOfATripleJobFailsIt) {
   for (const CorruptedTripleJob::Target& target : last_uses) {
     EXPECT_FALSE(run_jobs(target).first) << "task " << target.first << ", array " << target.second;
   }
+}
+
+TEST(TripleCorruptionTest, AFlippedBitInAnyArrayOfATripleJobFailsIt) {
+  model::CompiledModel model = model::testing::build_tiny_model(1);
+  expect_flipped_bits_to_fail_triple_jobs(model);
+  model::declare_weight_norms(model.manifest.program, model.parameters);
+  expect_flipped_bits_to_fail_triple_jobs(model);
 }
 
 // Needs authenticated shares, or every task to run twice.

@@ -176,6 +176,9 @@ OpenedInput open_words(PlanBuilder& builder, const Expression& expression, unsig
       evaluate_share(input, state.tensors, state.role == kRole1, piece, operand);
       ring::subtract_in_ring(mask_share, ring_bits, operand);
       ring::pack_bits(operand, ring_bits, select_units(message, relative_piece, bytes_per_block));
+      if (state.omits_mask_products) {
+        std::ranges::fill(mask_share, 0);
+      }
       if (operands.size() > 1) {
         const std::span<Word> second_operand = state.tensors.get_blocks<Word>(operands[1], piece);
         std::ranges::copy(mask_share, second_operand.begin());

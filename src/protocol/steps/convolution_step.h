@@ -14,7 +14,8 @@
 // them and of the party's own seeds. z_i and C leave their holders only under a fresh mask.
 //
 // A dealer keeps C as the tensor's offset. Without a dealer, each party adds its share C_i, in the gate that
-// consumes the product or in a further stage.
+// consumes the product or in a further stage. Short fractions give shares v_i of W * A, and C_i = v_i - (F + 2 B_i) *
+// A_i. That term cancels the one in z_i, so the party computes neither: it adds v_i, and takes A_i = 0 after sending E.
 //
 // Convolutions of the same tensor are one product with their weights stacked, so they share one opening. The same
 // holds for convolutions of concatenations that contain the tensor.

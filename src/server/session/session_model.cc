@@ -30,14 +30,24 @@ Duration get_mask_pacing_duration(const supply::SuppliedModel& model) {
 Status open_weight_mask(const SessionContext& session, const WeightMask& mask, Task on_opened, Task on_prepared) {
   session.server.metrics.weight_masks.Increment();
   const Duration pacing_duration = get_mask_pacing_duration(*mask.model);
-  TWINFER_RETURN_IF_ERROR(session.source.prepare_weight_mask(mask, pacing_duration, std::move(on_prepared)));
-  auto on_exchanged = [check_opening =
-                           session.weight_verifier.prepare_opening_check(mask.id, mask.model->served->version->id),
-                       on_opened = std::move(on_opened)]() mutable {
-    check_opening();
-    on_opened();
+  // The opening and the preparation both read the shares, so their check follows the later one.
+  struct PendingCheck {
+    Task run;
+    size_t reader_count = 2;
   };
-  return session.engine.open_weight_mask(mask.id, std::move(on_exchanged),
+  const auto check = std::make_shared<PendingCheck>(
+      PendingCheck{session.weight_verifier.prepare_opening_check(mask.id, mask.model->served->version->id)});
+  const auto check_before = [&](Task on_done) -> Task {
+    return [check, on_done = std::move(on_done)]() mutable {
+      if (--check->reader_count == 0) {
+        std::exchange(check->run, nullptr)();
+      }
+      on_done();
+    };
+  };
+  TWINFER_RETURN_IF_ERROR(
+      session.source.prepare_weight_mask(mask, pacing_duration, check_before(std::move(on_prepared))));
+  return session.engine.open_weight_mask(mask.id, check_before(std::move(on_opened)),
                                          session.server.loop.get_time() + pacing_duration);
 }
 

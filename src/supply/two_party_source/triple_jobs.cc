@@ -1,6 +1,5 @@
 #include "supply/two_party_source/triple_jobs.h"
 
-#include "protocol/tensor_store.h"
 #include "protocol/weight_mask_stream.h"
 
 namespace twinfer::supply {
@@ -10,68 +9,64 @@ bool is_write_task(const pipeline::JobTask& task) {
   return static_cast<lattice::TaskKind>(task.stage_index) == lattice::TaskKind::kWrite;
 }
 
-decltype(DigestedMask::writer) create_mask_writer(const TriplePlan& plan, const lattice::PublicSeed& public_seed,
-                                                  RandomSource& random) {
-  return protocol::visit_word_type(plan.get_scheme()->layout.word_bits, [&]<typename Word>(Word) {
-    return decltype(DigestedMask::writer)(std::in_place_type<lattice::BasicMaskWriter<Word>>, plan.get_scheme(),
-                                          public_seed, random);
-  });
-}
-
 constexpr std::tuple kMaskStores{&protocol::BundleDraft::store_mask, &protocol::BundleDraft::store_wide_mask};
 constexpr std::tuple kProductStores{&protocol::BundleDraft::store_product, &protocol::BundleDraft::store_wide_product};
 
 }  // namespace
 
 DigestJob::DigestJob(const std::shared_ptr<const TriplePlan>& plan, const lattice::PublicSeed& public_seed,
-                     const Seed& own_mask_seed, RandomSource& random)
-    : weight_prg_(own_mask_seed),
-      mask_(std::make_shared<DigestedMask>(DigestedMask{plan, create_mask_writer(*plan, public_seed, random),
-                                                        lattice::PartnerDigests(plan->get_scheme())})) {}
+                     const Seed& own_mask_seed, RandomSource& random, std::shared_ptr<const protocol::PartyModel> model)
+    : weight_prg_(own_mask_seed), model_(std::move(model)), mask_(std::make_shared<DigestedMask>(DigestedMask{plan})) {
+  lattice::visit_scheme(plan->get_scheme()->layout, [&]<typename Scheme>(Scheme) {
+    mask_->party = std::make_unique<lattice::MaskParty<Scheme>>(plan->get_scheme(), public_seed, random);
+  });
+}
 
 Status DigestJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) {
-  if (is_write_task(task)) {
-    const auto expand_weights = [this](size_t layer_index, size_t first_index, auto weights) {
-      protocol::expand_weight_mask(weight_prg_, layer_index, first_index, weights);
-    };
-    std::visit([&](auto& writer) { writer.run_task(task.unit_index, expand_weights, message); }, mask_->writer);
-  } else {
-    mask_->partner_digests.run_task(task.unit_index, received);
-  }
+  std::visit([&](const auto& party) { run_party_task(*party, task, received, message); }, mask_->party);
   return {};
 }
 
-template <ring::RingWord Word>
-TripleJob::Exchange<Word>::Exchange(const DigestedMask& mask, protocol::Role role, RandomSource& random)
-    : writer(std::get<lattice::BasicMaskWriter<Word>>(mask.writer), random),
-      reader(writer, mask.partner_digests, role == protocol::kRole1) {}
+template <typename Scheme>
+void DigestJob::run_party_task(lattice::MaskParty<Scheme>& party, const pipeline::JobTask& task, Bytes received,
+                               MutableBytes message) const {
+  const auto load_weights = [&](size_t layer_index, size_t first_index, std::span<typename Scheme::WeightWord> words) {
+    if constexpr (std::is_same_v<Scheme, lattice::ShortWeights>) {
+      model_->load_weights(layer_index, first_index, words);
+    } else {
+      protocol::expand_weight_mask(weight_prg_, layer_index, first_index, words);
+    }
+  };
+  if (is_write_task(task)) {
+    party.run_write_task(task.unit_index, load_weights, message);
+  } else {
+    party.digests.run_task(task.unit_index, received);
+  }
+}
 
 TripleJob::TripleJob(std::shared_ptr<const DigestedMask> mask, protocol::Role role,
                      std::shared_ptr<protocol::BundleDraft> draft, RandomSource& random)
     : mask_(std::move(mask)), draft_(std::move(draft)) {
-  protocol::visit_word_type(mask_->plan->get_scheme()->layout.word_bits, [&]<typename Word>(Word) {
-    exchange_ = std::make_unique<Exchange<Word>>(*mask_, role, random);
+  lattice::visit_scheme(mask_->plan->get_scheme()->layout, [&]<typename Scheme>(Scheme) {
+    party_ =
+        std::make_unique<lattice::BundleParty<Scheme>>(mask_->get_party<Scheme>(), role == protocol::kRole1, random);
   });
 }
 
 Status TripleJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) {
-  return std::visit([&](const auto& exchange) { return run_exchange_task(*exchange, task, received, message); },
-                    exchange_);
+  return std::visit([&](const auto& party) { return run_party_task(*party, task, received, message); }, party_);
 }
 
-template <ring::RingWord Word>
-Status TripleJob::run_exchange_task(Exchange<Word>& exchange, const pipeline::JobTask& task, Bytes received,
-                                    MutableBytes message) {
-  constexpr size_t kStoreIndex = sizeof(Word) / sizeof(uint64_t);
+template <typename Scheme>
+Status TripleJob::run_party_task(lattice::BundleParty<Scheme>& party, const pipeline::JobTask& task, Bytes received,
+                                 MutableBytes message) {
+  constexpr size_t kStoreIndex = sizeof(typename Scheme::Word) / sizeof(uint64_t);
   if (is_write_task(task)) {
-    exchange.writer.run_task(task.unit_index, std::bind_front(get<kStoreIndex>(kMaskStores), draft_.get()), message);
+    party.run_write_task(task.unit_index, std::bind_front(get<kStoreIndex>(kMaskStores), draft_.get()), message);
   } else {
-    exchange.reader.run_task(task.unit_index, received,
-                             std::bind_front(get<kStoreIndex>(kProductStores), draft_.get()));
+    party.reader.run_task(task.unit_index, received, std::bind_front(get<kStoreIndex>(kProductStores), draft_.get()));
   }
-  if (++finished_task_count_ == get_description().tasks.size() &&
-      !(exchange.writer.get_mask().has_intact_memory() && mask_->partner_digests.has_intact_memory() &&
-        exchange.writer.has_intact_memory() && exchange.reader.has_intact_memory())) {
+  if (++finished_task_count_ == get_description().tasks.size() && !party.has_intact_memory()) {
     return make_error(ErrorCode::kUnavailable, "a weight mask or a triple has changed in memory, which may be faulty");
   }
   return {};

@@ -6,28 +6,39 @@
 #include <memory>
 #include <variant>
 
-#include "lattice/triple_reader.h"
+#include "lattice/party.h"
 #include "pipeline/job.h"
 #include "protocol/pair_bundle.h"
+#include "protocol/weights.h"
 #include "ring/prg.h"
 #include "supply/two_party_source/triple_plan.h"
 
 namespace twinfer::supply {
 
+// The `Party` of the scheme that lattice::visit_scheme() selects.
+template <template <typename> typename Party>
+using AnyScheme = std::variant<std::unique_ptr<Party<lattice::UniformWeights<uint32_t>>>,
+                               std::unique_ptr<Party<lattice::UniformWeights<uint64_t>>>,
+                               std::unique_ptr<Party<lattice::ShortWeights>>>;
+
 // What the bundles of one weight mask need. Its destruction wipes Cost::mask_memory_bytes.
 struct DigestedMask {
   std::shared_ptr<const TriplePlan> plan;
-  // In the words of the scheme's layout.
-  std::variant<lattice::MaskWriter, lattice::BasicMaskWriter<uint64_t>> writer;
-  lattice::PartnerDigests partner_digests;
+  AnyScheme<lattice::MaskParty> party;
+
+  template <typename Scheme>
+  const lattice::MaskParty<Scheme>& get_party() const {
+    return *std::get<std::unique_ptr<lattice::MaskParty<Scheme>>>(party);
+  }
 };
 
 // Exchanges the digests of one weight mask.
 class DigestJob final : public pipeline::Job {
  public:
-  // `own_mask_seed` is that of the mask's protocol::OpenedWeights.
+  // `own_mask_seed` is that of the mask's protocol::OpenedWeights. With short fractions the digests cover the weights
+  // of `model` instead, so no result may leave before model->has_intact_weights() has succeeded after the last task.
   DigestJob(const std::shared_ptr<const TriplePlan>& plan, const lattice::PublicSeed& public_seed,
-            const Seed& own_mask_seed, RandomSource& random);
+            const Seed& own_mask_seed, RandomSource& random, std::shared_ptr<const protocol::PartyModel> model);
 
   const pipeline::JobDescription& get_description() const override { return mask_->plan->get_digest_description(); }
   Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
@@ -36,7 +47,12 @@ class DigestJob final : public pipeline::Job {
   std::shared_ptr<const DigestedMask> get_mask() const { return mask_; }
 
  private:
+  template <typename Scheme>
+  void run_party_task(lattice::MaskParty<Scheme>& party, const pipeline::JobTask& task, Bytes received,
+                      MutableBytes message) const;
+
   ring::Prg weight_prg_;
+  std::shared_ptr<const protocol::PartyModel> model_;
   std::shared_ptr<DigestedMask> mask_;
 };
 
@@ -51,21 +67,13 @@ class TripleJob final : public pipeline::Job {
   Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
 
  private:
-  template <ring::RingWord Word>
-  struct Exchange {
-    Exchange(const DigestedMask& mask, protocol::Role role, RandomSource& random);
-
-    lattice::BasicBundleWriter<Word> writer;
-    lattice::BasicTripleReader<Word> reader;
-  };
-
-  template <ring::RingWord Word>
-  Status run_exchange_task(Exchange<Word>& exchange, const pipeline::JobTask& task, Bytes received,
-                           MutableBytes message);
+  template <typename Scheme>
+  Status run_party_task(lattice::BundleParty<Scheme>& party, const pipeline::JobTask& task, Bytes received,
+                        MutableBytes message);
 
   std::shared_ptr<const DigestedMask> mask_;
   std::shared_ptr<protocol::BundleDraft> draft_;
-  std::variant<std::unique_ptr<Exchange<uint32_t>>, std::unique_ptr<Exchange<uint64_t>>> exchange_;
+  AnyScheme<lattice::BundleParty> party_;
   std::atomic<size_t> finished_task_count_ = 0;
 };
 

@@ -7,8 +7,10 @@
 #include "base/testing/seeded_random.h"
 #include "lattice/testing/parameters.h"
 #include "lattice/testing/reference_polynomials.h"
+#include "model/sharing.h"
 #include "model/testing/test_models.h"
 #include "model/testing/wide_models.h"
+#include "model/weight_norms.h"
 #include "pipeline/testing/job_runner.h"
 #include "protocol/tensor_store.h"
 #include "protocol/testing/ideal_bundle.h"
@@ -22,19 +24,29 @@ using protocol::ByRole;
 using protocol::Role;
 using Words = std::vector<uint32_t>;
 
+model::CompiledModel declare_norms(model::CompiledModel model) {
+  model::declare_weight_norms(model.manifest.program, model.parameters);
+  return model;
+}
+
 // Both servers of a pair with ideal OTs. Role 0 is the leader.
 class TriplePair {
  public:
-  TriplePair(const model::Program& program, const lattice::Parameters& parameters, uint64_t seed)
-      : plan_(*protocol::create_plan(program, protocol::Mode::kPair)),
-        triple_plan_(*TriplePlan::create(*plan_->pair_bundle, parameters)),
+  TriplePair(const model::CompiledModel& model, const lattice::Parameters& parameters, uint64_t seed)
+      : plan_(*protocol::create_plan(model.manifest.program, protocol::Mode::kPair)),
+        triple_plan_(*TriplePlan::create(*plan_, parameters)),
         seed_(seed),
         random_(seed),
-        mask_seeds_{random_.generate_seed(), random_.generate_seed()} {}
+        mask_seeds_{random_.generate_seed(), random_.generate_seed()} {
+    std::array<model::ModelShare, 2> shares = *model::share_model(model, Seed{});
+    for (const Role role : protocol::kRoles) {
+      models_[role] = std::make_shared<const protocol::PartyModel>(plan_, std::move(shares[role].parameters));
+    }
+  }
 
   void exchange_digests(const MessageHook& hook = nullptr) {
-    DigestJob first(triple_plan_, {}, mask_seeds_[0], random_);
-    DigestJob second(triple_plan_, {}, mask_seeds_[1], random_);
+    DigestJob first(triple_plan_, {}, mask_seeds_[0], random_, models_[0]);
+    DigestJob second(triple_plan_, {}, mask_seeds_[1], random_, models_[1]);
     run_jobs(first, second, hook);
     masks_ = {first.get_mask(), second.get_mask()};
   }
@@ -73,7 +85,7 @@ class TriplePair {
     return words;
   }
 
-  // Compares the last bundle with the product that a dealer computes from the same seeds.
+  // Compares the last bundle with the product that a dealer computes from the same seeds, or with W * A.
   size_t count_wrong_products() {
     return protocol::visit_word_type(plan_->word_bits, [&]<typename Word>(Word) { return count_wrong_words<Word>(); });
   }
@@ -94,12 +106,15 @@ class TriplePair {
       for (const auto [layer, first_channel] : opening.uses) {
         for (size_t index = 0; index < opening.shape.get_element_count(); ++index) {
           inputs[layer][index / part_size * layout.products[layer].shape.input.channel_count + first_channel +
-                        index % part_size] = masks[1][index] - masks[0][index];
+                        index % part_size] = triple_plan_->has_short_fractions() ? masks[1][index] + masks[0][index]
+                                                                                 : masks[1][index] - masks[0][index];
         }
       }
     }
     const protocol::DealerWeightMask weight_mask(*plan_, mask_seeds_[0], mask_seeds_[1], protocol::WeightUse::kOnce);
-    const std::vector<SecretArray<Word>> products = protocol::testing::compute_products(layout, weight_mask, inputs);
+    const std::vector<SecretArray<Word>> products =
+        triple_plan_->has_short_fractions() ? multiply_by_weights(inputs)
+                                            : protocol::testing::compute_products(layout, weight_mask, inputs);
     size_t wrong_count = 0;
     for (size_t layer = 0; layer < inputs.size(); ++layer) {
       const protocol::ProductRecord& product = layout.products[layer];
@@ -123,6 +138,26 @@ class TriplePair {
   const DigestedMask& get_mask(Role role) const { return *masks_[role]; }
 
  private:
+  template <ring::RingWord Word>
+  std::vector<SecretArray<Word>> multiply_by_weights(const std::vector<SecretArray<Word>>& inputs) const {
+    std::vector<SecretArray<Word>> sums(inputs.size());
+    for (size_t layer = 0; layer < inputs.size(); ++layer) {
+      const protocol::ProductRecord& product = get_layout().products[layer];
+      const ring::Shape& shape = product.shape.output;
+      SecretArray<Word>& sum = sums[product.sum_layer.value_or(layer)];
+      if (sum.empty()) {
+        sum = SecretArray<Word>::create_zeroed(shape.get_element_count());
+      }
+      for (const auto& model : models_) {
+        const RingArray& weights = model->get_shares()[plan_->weight_layers[layer].node_index].weights;
+        ring::BasicConvolution<Word>(product.shape, std::vector<Word>(weights.begin(), weights.end()),
+                                     ring::kWordBits<Word>)
+            .accumulate_region(inputs[layer], sum, {{0, shape.height}, {0, shape.channel_count}});
+      }
+    }
+    return sums;
+  }
+
   void run_jobs(pipeline::Job& first, pipeline::Job& second, const MessageHook& hook) const {
     for (const Status& status : pipeline::testing::run_job_pair({&first, &second}, seed_, hook)) {
       EXPECT_TRUE(status.is_ok());
@@ -134,12 +169,13 @@ class TriplePair {
   uint64_t seed_;
   twinfer::testing::SeededRandom random_;
   ByRole<Seed> mask_seeds_;
+  ByRole<std::shared_ptr<const protocol::PartyModel>> models_;
   ByRole<std::shared_ptr<const DigestedMask>> masks_;
   ByRole<std::optional<protocol::ChunkStore>> chunks_;
 };
 
 void expect_exact_bundles(const model::CompiledModel& model, const lattice::Parameters& parameters, uint64_t seed) {
-  TriplePair pair(model.manifest.program, parameters, seed);
+  TriplePair pair(model, parameters, seed);
   ByRole<size_t> byte_counts{};
   const auto count_bytes = [&](Role role, const pipeline::JobTask&, Bytes message) {
     byte_counts[role] += message.size();
@@ -161,6 +197,17 @@ TEST(TripleJobsTest, RandomGraphsAreExactInRandomTaskOrders) {
   }
 }
 
+TEST(TripleJobsTest, RandomGraphsWithShortFractionsAreExactInRandomTaskOrders) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    lattice::Parameters parameters = lattice::testing::kSmallParameters;
+    parameters.task_duration_ns >>= seed % 4 * 2;
+    expect_exact_bundles(declare_norms(model::testing::build_random_model(seed)), parameters, seed);
+  }
+  const model::CompiledModel model = declare_norms(model::testing::build_residual_model(1, 96, 24));
+  EXPECT_TRUE(TriplePair(model, lattice::kStandardParameters, 1).get_triple_plan().has_short_fractions());
+  expect_exact_bundles(model, lattice::kStandardParameters, 1);
+}
+
 TEST(TripleJobsTest, RandomModelsWithWideRingsAreExact) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     expect_exact_bundles(
@@ -169,20 +216,34 @@ TEST(TripleJobsTest, RandomModelsWithWideRingsAreExact) {
   }
 }
 
-TEST(TripleJobsTest, AFlippedBitInAnyArrayOfAMaskFailsTheJob) {
-  TriplePair pair(model::testing::build_tiny_model(1).manifest.program, lattice::testing::kSmallParameters, 1);
-  pair.exchange_digests();
-  const DigestedMask& mask = pair.get_mask(0);
-  const auto& writer = std::get<lattice::MaskWriter>(mask.writer);
+template <typename Scheme, typename Value>
+void expect_flipped_bits_to_fail(TriplePair& pair, std::span<const Value> polynomials) {
+  const lattice::MaskParty<Scheme>& party = pair.get_mask(0).get_party<Scheme>();
   for (const std::span<const std::byte> array :
-       {std::as_bytes(writer.get_weights(0)), std::as_bytes(writer.get_blinding_secrets(0, 0)),
-        std::as_bytes(writer.get_polynomials().get_batch(0)), std::as_bytes(mask.partner_digests.get_batch(0, 0))}) {
+       {std::as_bytes(party.writer.get_weights(0)),
+        std::as_bytes(party.writer.get_weights(0)).subspan(sizeof(typename Scheme::WeightWord) - 1),
+        std::as_bytes(party.writer.get_blinding_secrets(0, 0)), std::as_bytes(polynomials),
+        std::as_bytes(party.digests.get_batch(0, 0))}) {
     const_cast<std::byte&>(array[0]) ^= std::byte{1};
     const Status status = pair.run_leaders_triple_job();
     EXPECT_THAT(status.is_ok() ? "" : status.get_error().message, ::testing::HasSubstr("changed in memory"));
     const_cast<std::byte&>(array[0]) ^= std::byte{1};
     EXPECT_TRUE(pair.run_leaders_triple_job().is_ok());
   }
+}
+
+TEST(TripleJobsTest, AFlippedBitInAnyArrayOfAMaskFailsTheJob) {
+  using Uniform = lattice::UniformWeights<uint32_t>;
+  TriplePair pair(model::testing::build_tiny_model(1), lattice::testing::kSmallParameters, 1);
+  pair.exchange_digests();
+  expect_flipped_bits_to_fail<Uniform>(pair,
+                                       pair.get_mask(0).get_party<Uniform>().writer.get_polynomials().get_batch(0));
+
+  TriplePair short_pair(declare_norms(model::testing::build_tiny_model(1)), lattice::testing::kSmallParameters, 1);
+  short_pair.exchange_digests();
+  expect_flipped_bits_to_fail<lattice::ShortWeights>(
+      short_pair,
+      short_pair.get_mask(0).get_party<lattice::ShortWeights>().writer.get_polynomials().get_coefficients());
 }
 
 TEST(TripleJobsTest, AResidualModelIsExactWithTheStandardParameters) {
@@ -249,24 +310,17 @@ VictimView observe_victim(TriplePair pair, const lattice::Transcript& crafted_di
   return view;
 }
 
-TEST(TripleJobsTest, ACraftedDigestChangesNoLatticeMessageOfItsReceiver) {
-  model::testing::ModelBuilder builder(1, {128, 128, 1});
-  const model::TensorIndex output = builder.add_convolution(0, 1, {});
-  const model::Program program = std::move(builder).build_model("pointwise", {output}).manifest.program;
-  TriplePair partner(program, lattice::kStandardParameters, 1);
-  partner.exchange_digests();
-  const lattice::Transcript digest =
-      lattice::testing::craft_digest(std::get<lattice::MaskWriter>(partner.get_mask(0).writer), 7);
-
-  const VictimView honest = observe_victim({program, lattice::kStandardParameters, 1}, {}, 0);
-  const VictimView attacked = observe_victim({program, lattice::kStandardParameters, 1}, digest, 0);
+void expect_unaffected_messages(const model::CompiledModel& model, const lattice::Transcript& digest) {
+  const VictimView honest = observe_victim({model, lattice::kStandardParameters, 1}, {}, 0);
+  const VictimView attacked = observe_victim({model, lattice::kStandardParameters, 1}, digest, 0);
   EXPECT_GE(honest.lattice_messages.size(), 3U);
   EXPECT_TRUE(attacked.lattice_messages == honest.lattice_messages);
   EXPECT_TRUE(attacked.mask == honest.mask);
   EXPECT_FALSE(attacked.guard_messages == honest.guard_messages);
 
-  // The guard bits now equal bits of the mask. They leave only under pads, so other pads change half of each plane.
-  const VictimView repeated = observe_victim({program, lattice::kStandardParameters, 1}, digest, 1);
+  // The guard bits may now equal bits of the mask or the weights. They leave only under pads, so other pads change half
+  // of each plane.
+  const VictimView repeated = observe_victim({model, lattice::kStandardParameters, 1}, digest, 1);
   ASSERT_TRUE(repeated.mask == attacked.mask);
   for (size_t first = 0; first < attacked.guard_messages.size(); first += ring::kBlockBytesPerBit) {
     int changed_bit_count = 0;
@@ -277,6 +331,24 @@ TEST(TripleJobsTest, ACraftedDigestChangesNoLatticeMessageOfItsReceiver) {
   }
 }
 
+model::CompiledModel build_pointwise_model() {
+  model::testing::ModelBuilder builder(1, {128, 128, 1});
+  const model::TensorIndex output = builder.add_convolution(0, 1, {});
+  return std::move(builder).build_model("pointwise", {output});
+}
+
+TEST(TripleJobsTest, ACraftedDigestChangesNoLatticeMessageOfItsReceiver) {
+  TriplePair partner(build_pointwise_model(), lattice::kStandardParameters, 1);
+  partner.exchange_digests();
+  const lattice::MaskWriter& writer = partner.get_mask(0).get_party<lattice::UniformWeights<uint32_t>>().writer;
+  expect_unaffected_messages(build_pointwise_model(), lattice::testing::craft_digest(writer, 7));
+}
+
+// A partner that sends last chooses the sums of both messages, and so the victim's guard bits.
+TEST(TripleJobsTest, CraftedShortFractionsChangeNoLatticeMessageOfTheirReceiver) {
+  expect_unaffected_messages(declare_norms(build_pointwise_model()), lattice::Transcript(25'600));
+}
+
 TEST(TripleJobsTest, AnOversizedProgramGetsAnError) {
   model::Program program{.nodes = {{"input", model::Input{}, {}, {1, 1, 1}}}};
   for (model::TensorIndex index = 1; index < 9; index += 2) {
@@ -284,8 +356,8 @@ TEST(TripleJobsTest, AnOversizedProgramGetsAnError) {
     program.nodes.push_back({"reduce", model::Convolution{}, {index}, {1, 1, 1}});
   }
   program.outputs = {{8}};
-  const auto plan = TriplePlan::create(*(*protocol::create_plan(program, protocol::Mode::kPair))->pair_bundle,
-                                       lattice::kStandardParameters);
+  const auto plan =
+      TriplePlan::create(**protocol::create_plan(program, protocol::Mode::kPair), lattice::kStandardParameters);
   ASSERT_FALSE(plan.is_ok());
   EXPECT_EQ(plan.get_error().message,
             "a pair cannot generate this model's triples without a dealer: the convolutions need more than 131072 "

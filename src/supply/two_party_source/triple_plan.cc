@@ -21,13 +21,16 @@ pipeline::JobDescription describe_schedule(const lattice::Schedule& schedule, st
 
 }  // namespace
 
-Result<std::shared_ptr<const TriplePlan>> TriplePlan::create(const protocol::PairBundleLayout& layout,
+Result<std::shared_ptr<const TriplePlan>> TriplePlan::create(const protocol::Plan& plan,
                                                              const lattice::Parameters& parameters,
                                                              size_t max_schedule_bytes) {
+  const protocol::PairBundleLayout& layout = *plan.pair_bundle;
   std::vector<lattice::Layer> layers;
   layers.reserve(layout.products.size());
   for (const protocol::ProductRecord& product : layout.products) {
-    layers.push_back({product.shape, product.ring_bits, product.sum_layer});
+    const model::Node& node = plan.program.nodes[plan.weight_layers[layers.size()].node_index];
+    layers.push_back({product.shape, product.ring_bits, product.sum_layer,
+                      std::get<model::Convolution>(node.operation).squared_norm_bits});
   }
   std::vector<lattice::OpeningShape> openings;
   for (const protocol::OpeningRecord& opening : layout.openings) {

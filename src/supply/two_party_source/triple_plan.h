@@ -7,14 +7,16 @@
 #include "lattice/triple_scheme.h"
 #include "pipeline/job.h"
 #include "protocol/pair_bundle.h"
+#include "protocol/plan.h"
 
 namespace twinfer::supply {
 
 // Immutable and thread-safe.
 class TriplePlan {
  public:
-  // Fails with kResourceExhausted if the convolutions exceed a limit of lattice/, or `max_schedule_bytes`.
-  static Result<std::shared_ptr<const TriplePlan>> create(const protocol::PairBundleLayout& layout,
+  // Requires a plan without dealers. Fails with kResourceExhausted if the convolutions exceed a limit of lattice/, or
+  // `max_schedule_bytes`.
+  static Result<std::shared_ptr<const TriplePlan>> create(const protocol::Plan& plan,
                                                           const lattice::Parameters& parameters,
                                                           size_t max_schedule_bytes = SIZE_MAX);
 
@@ -22,6 +24,7 @@ class TriplePlan {
 
   const std::shared_ptr<const lattice::TripleScheme>& get_scheme() const { return scheme_; }
   const lattice::Cost& get_cost() const { return scheme_->cost; }
+  bool has_short_fractions() const { return scheme_->layout.has_short_fractions; }
   // A task's unit_index is its index, here and in the scheme's schedule.
   const pipeline::JobDescription& get_digest_description() const { return digest_description_; }
   const pipeline::JobDescription& get_triple_description() const { return triple_description_; }

@@ -57,7 +57,7 @@ class TwoPartySource final : public BundleSource {
     const auto public_seed = lattice::derive_public_seed(model::view_as_bytes(context_.nonces[0]),
                                                          model::view_as_bytes(context_.nonces[1]), weight_mask.id);
     const auto job = std::make_shared<DigestJob>(weight_mask.model->generation->triples, public_seed, weight_mask.seed,
-                                                 context_.random);
+                                                 context_.random, weight_mask.model->served->party_model);
     run_job({JobKind::kDigests, weight_mask.id.bytes}, get_party_index(context_.party), job,
             context_.loop.get_time() + pacing_duration, [mask, job, on_prepared = std::move(on_prepared)]() mutable {
               mask->digests = job->get_mask();
@@ -208,7 +208,8 @@ class TwoPartySource final : public BundleSource {
                                      order.id.to_hex()));
     } else if (order.on_done) {
       order.on_done(protocol::BundleHalf{context_.random.generate_seed(), order.role,
-                                         std::move(*order.draft).release_chunks(), std::move(checksums)});
+                                         std::move(*order.draft).release_chunks(), std::move(checksums),
+                                         order.plan->triples->has_short_fractions()});
     }
   }
 
