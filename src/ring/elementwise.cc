@@ -56,8 +56,7 @@ HWY_INLINE uint64_t sum_values(const std::byte* bytes, size_t value_count) {
     const std::byte* line = bytes + index * sizeof(Value);
     __builtin_prefetch(std::bit_cast<const void*>(reinterpret_cast<uintptr_t>(line) + kPrefetchBytes), 0, 2);
     for (size_t offset = 0; offset < kLineBytes; offset += hn::Lanes(tag) * sizeof(uint64_t)) {
-      auto words = hn::Zero(tag);
-      std::memcpy(static_cast<void*>(&words), line + offset, sizeof(words));
+      const auto words = hn::LoadU(tag, reinterpret_cast<const uint64_t*>(line + offset));
       sums = hn::Add(sums, words);
       if constexpr (sizeof(Value) == sizeof(uint32_t)) {
         high_sums = hn::Add(high_sums, hn::ShiftRight<32>(words));
