@@ -88,7 +88,8 @@ void ShortTripleReader::run_task(size_t task_index, Bytes received, const Produc
 }
 
 bool ShortTripleReader::has_intact_memory() const {
-  return ring::compute_total_checksum(keys_) == checksum_.get_balance() && sums_.has_intact_memory() &&
+  // The tiles of an opening that no window reads are never released.
+  return ring::compute_total_checksum(keys_) + ring::compute_total_checksum(tiles_) == checksum_.get_balance() && sums_.has_intact_memory() &&
          own_messages_.has_intact_memory() && digests_.had_intact_messages() &&
          writer_.get_mask().get_polynomials().has_intact_batches();
 }

@@ -208,6 +208,13 @@ TEST(TripleJobsTest, RandomGraphsWithShortFractionsAreExactInRandomTaskOrders) {
   expect_exact_bundles(model, lattice::kStandardParameters, 1);
 }
 
+TEST(TripleJobsTest, AnOpeningThatNoWindowReadsLeavesShortFractionsIntact) {
+  model::testing::ModelBuilder builder(1, {2, 2, 3});
+  const model::TensorIndex output = builder.add_convolution(0, 2, model::testing::make_window(1, 9, 20));
+  expect_exact_bundles(declare_norms(std::move(builder).build_model("padding", {output})),
+                       lattice::testing::kSmallParameters, 1);
+}
+
 TEST(TripleJobsTest, RandomModelsWithWideRingsAreExact) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     expect_exact_bundles(
@@ -331,8 +338,8 @@ void expect_unaffected_messages(const model::CompiledModel& model, const lattice
   }
 }
 
-model::CompiledModel build_pointwise_model() {
-  model::testing::ModelBuilder builder(1, {128, 128, 1});
+model::CompiledModel build_pointwise_model(uint32_t side_length = 128) {
+  model::testing::ModelBuilder builder(1, {side_length, side_length, 1});
   const model::TensorIndex output = builder.add_convolution(0, 1, {});
   return std::move(builder).build_model("pointwise", {output});
 }
@@ -346,7 +353,7 @@ TEST(TripleJobsTest, ACraftedDigestChangesNoLatticeMessageOfItsReceiver) {
 
 // A partner that sends last chooses the sums of both messages, and so the victim's guard bits.
 TEST(TripleJobsTest, CraftedShortFractionsChangeNoLatticeMessageOfTheirReceiver) {
-  expect_unaffected_messages(declare_norms(build_pointwise_model()), lattice::Transcript(25'600));
+  expect_unaffected_messages(declare_norms(build_pointwise_model(256)), lattice::Transcript(25'600));
 }
 
 TEST(TripleJobsTest, AnOversizedProgramGetsAnError) {
