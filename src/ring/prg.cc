@@ -21,6 +21,33 @@ constexpr size_t kAesBlockBytes = 16;
 
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
 
+constexpr uint32_t kLowBitOfEachByte = 0x01010101;
+
+// Four products in GF(2^8), one per byte.
+uint32_t multiply_bytes(uint32_t left, uint32_t right) {
+  uint32_t product = 0;
+  for (unsigned bit = 0; bit < 8; ++bit) {
+    product ^= left & (((right >> bit) & kLowBitOfEachByte) * 0xff);
+    left = ((left & 0x7f7f7f7f) << 1) ^ (((left >> 7) & kLowBitOfEachByte) * 0x1b);
+  }
+  return product;
+}
+
+// The AES S-box on each byte (FIPS 197, section 5.1.1), without key-dependent memory addresses.
+uint32_t substitute_bytes(uint32_t word) {
+  uint32_t inverse = kLowBitOfEachByte;  // word^254
+  for (unsigned bit = 1; bit < 8; ++bit) {
+    word = multiply_bytes(word, word);
+    inverse = multiply_bytes(inverse, word);
+  }
+  uint32_t result = 0x63636363;
+  for (unsigned rotation = 0; rotation < 5; ++rotation) {
+    result ^= inverse;
+    inverse = ((inverse & 0x7f7f7f7f) << 1) | ((inverse >> 7) & kLowBitOfEachByte);
+  }
+  return result;
+}
+
 // These targets have no AES instructions. The first round key is the key.
 void encrypt_counters(const uint8_t* round_keys, uint64_t stream, uint64_t block_index, MutableBytes output) {
   const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
@@ -44,6 +71,13 @@ void encrypt_counters(const uint8_t* round_keys, uint64_t stream, uint64_t block
 constexpr size_t kVectorBytes = HWY_TARGET == HWY_AVX3_DL ? 64 : kAesBlockBytes;
 using ByteTag = hn::FixedTag<uint8_t, kVectorBytes>;
 using CounterTag = hn::Repartition<uint64_t, ByteTag>;
+
+// The AES S-box on each byte. If all columns of a state are equal, its last round shifts nothing.
+HWY_INLINE uint32_t substitute_bytes(uint32_t word) {
+  const hn::FixedTag<uint32_t, 4> word_tag;
+  const hn::FixedTag<uint8_t, kAesBlockBytes> tag;
+  return hn::GetLane(hn::BitCast(word_tag, hn::AESLastRound(hn::BitCast(tag, hn::Set(word_tag, word)), hn::Zero(tag))));
+}
 
 // Encrypts kVectorCount vectors at a time, to cover the latency of a round, and passes the rest to a narrower loop.
 template <size_t kVectorCount>
@@ -86,60 +120,34 @@ void encrypt_counters(const uint8_t* round_keys, uint64_t stream, uint64_t block
 
 #endif
 
+// The key expansion of FIPS 197, section 5.2.
+void expand_key(const uint8_t* key, uint8_t* round_keys) {
+  uint32_t words[4];
+  std::memcpy(words, key, sizeof(words));
+  std::memcpy(round_keys, key, sizeof(words));
+  for (const uint32_t round_constant : {0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36}) {
+    words[0] ^= substitute_bytes(std::rotr(words[3], 8)) ^ round_constant;
+    words[1] ^= words[0];
+    words[2] ^= words[1];
+    words[3] ^= words[2];
+    round_keys += sizeof(words);
+    std::memcpy(round_keys, words, sizeof(words));
+  }
+}
+
 }  // namespace twinfer::ring::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace twinfer::ring {
-namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr uint32_t kLowBitOfEachByte = 0x01010101;
-
-// Four products in GF(2^8), one per byte.
-uint32_t multiply_bytes(uint32_t left, uint32_t right) {
-  uint32_t product = 0;
-  for (unsigned bit = 0; bit < 8; ++bit) {
-    product ^= left & (((right >> bit) & kLowBitOfEachByte) * 0xff);
-    left = ((left & 0x7f7f7f7f) << 1) ^ (((left >> 7) & kLowBitOfEachByte) * 0x1b);
-  }
-  return product;
-}
-
-// The AES S-box on each byte (FIPS 197, section 5.1.1), without key-dependent memory addresses.
-uint32_t substitute_bytes(uint32_t word) {
-  uint32_t inverse = kLowBitOfEachByte;  // word^254
-  for (unsigned bit = 1; bit < 8; ++bit) {
-    word = multiply_bytes(word, word);
-    inverse = multiply_bytes(inverse, word);
-  }
-  uint32_t result = 0x63636363;
-  for (unsigned rotation = 0; rotation < 5; ++rotation) {
-    result ^= inverse;
-    inverse = ((inverse & 0x7f7f7f7f) << 1) | ((inverse >> 7) & kLowBitOfEachByte);
-  }
-  return result;
-}
-
-}  // namespace
-
+HWY_EXPORT(expand_key);
 HWY_EXPORT(encrypt_counters);
 
-// The key expansion of FIPS 197, section 5.2.
 Prg::Prg(const Seed& seed) {
-  std::array<uint32_t, 4> words{};
-  std::memcpy(words.data(), seed.bytes.data(), sizeof(words));
-  uint32_t round_constant = 1;
-  for (auto& round_key : round_keys_) {
-    std::memcpy(round_key.data(), words.data(), sizeof(words));
-    words[0] ^= substitute_bytes(std::rotr(words[3], 8)) ^ round_constant;
-    for (size_t index = 1; index < words.size(); ++index) {
-      words[index] ^= words[index - 1];
-    }
-    round_constant = multiply_bytes(round_constant, 2);
-  }
-  explicit_bzero(words.data(), sizeof(words));
+  HWY_DYNAMIC_DISPATCH(expand_key)(seed.bytes.data(), reinterpret_cast<uint8_t*>(&round_keys_));
 }
 
 Prg::~Prg() { explicit_bzero(&round_keys_, sizeof(round_keys_)); }

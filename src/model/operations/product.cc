@@ -1,5 +1,10 @@
+#include "model/product.h"
+
+#include <numeric>
+
 #include "model.pb.h"
 #include "model/operations/common.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::model {
 namespace {
@@ -27,66 +32,46 @@ WideInterval multiply_intervals(const Interval& left, const Interval& right) {
   return {minimum, maximum};
 }
 
-template <ring::RingWord Word>
-void multiply_broadcast(const EvaluationContext<Word>& context) {
-  const ring::Shape& shape = context.node.shape;
-  const ring::Shape& scalar_shape = context.get_input(1).shape;
-  const size_t channel_step = scalar_shape.channel_count == 1 ? 0 : 1;
-  for (size_t pixel = 0; pixel < size_t{shape.height} * shape.width; ++pixel) {
-    const size_t scalar_pixel =
-        pixel / shape.width % scalar_shape.height * scalar_shape.width + pixel % scalar_shape.width;
-    const Word* scalars = &context.get_input_values(1)[scalar_pixel * scalar_shape.channel_count];
-    const Word* values = &context.get_input_values(0)[pixel * shape.channel_count];
-    Word* results = &context.output[pixel * shape.channel_count];
-    for (size_t channel = 0; channel < shape.channel_count; ++channel) {
-      results[channel] = values[channel] * scalars[channel * channel_step];
-    }
+// The first element of the right factor that a pixel of the output reads.
+size_t get_first_right_element(const ProductShape& shape, size_t pixel) {
+  const ring::Shape& right = shape.right;
+  const size_t row = pixel / shape.output.width;
+  switch (shape.kind) {
+    case Product::Kind::kBroadcast:
+      return (row % right.height * right.width + pixel % right.width) * right.channel_count;
+    case Product::Kind::kMatrix:
+      return row * right.width * right.channel_count;
+    default:
+      return pixel * right.channel_count;
   }
 }
 
+// `left` and `right` start at the first elements that the pixel reads, and `sums` at `channels.begin`.
 template <ring::RingWord Word>
-void sum_squares(const EvaluationContext<Word>& context) {
-  const size_t channel_count = context.get_input().shape.channel_count;
-  for (size_t pixel = 0; pixel < context.output.size(); ++pixel) {
-    Word sum = 0;
-    for (const Word value : context.get_input_values().subspan(pixel * channel_count, channel_count)) {
-      sum += value * value;
-    }
-    context.output[pixel] = sum;
-  }
-}
-
-template <ring::RingWord Word>
-void multiply_matrices(const EvaluationContext<Word>& context) {
-  const ring::Shape& left_shape = context.get_input().shape;
-  const size_t term_count = left_shape.channel_count;
-  const size_t column_count = context.node.shape.channel_count;
-  std::ranges::fill(context.output, 0);
-  for (size_t row = 0; row < size_t{left_shape.height} * left_shape.width; ++row) {
-    Word* results = &context.output[row * column_count];
+void accumulate_pixel(const ProductShape& shape, const Word* left, const Word* right, ring::Range channels,
+                      std::span<Word> sums) {
+  const size_t term_count = shape.left.channel_count;
+  if (shape.kind == Product::Kind::kSumOfSquares) {
+    sums[0] = std::inner_product(left, left + term_count, right, sums[0]);
+  } else if (shape.kind == Product::Kind::kMatrix) {
     for (size_t term = 0; term < term_count; ++term) {
-      const Word factor = context.get_input_values(0)[row * term_count + term];
-      const Word* values = &context.get_input_values(1)[(row / left_shape.width * term_count + term) * column_count];
-      for (size_t column = 0; column < column_count; ++column) {
-        results[column] += factor * values[column];
-      }
+      ring::multiply_add(std::span(right + term * shape.right.channel_count + channels.begin, sums.size()), left[term], sums);
+    }
+  } else if (shape.right.channel_count == 1) {
+    ring::multiply_add(std::span(left + channels.begin, sums.size()), right[0], sums);
+  } else {
+    for (size_t channel = channels.begin; channel < channels.end; ++channel) {
+      sums[channel - channels.begin] += left[channel] * right[channel];
     }
   }
 }
 
 template <ring::RingWord Word>
 Status evaluate_product(const Product& product, const EvaluationContext<Word>& context) {
-  switch (product.kind) {
-    case Product::Kind::kBroadcast:
-      multiply_broadcast(context);
-      break;
-    case Product::Kind::kSumOfSquares:
-      sum_squares(context);
-      break;
-    case Product::Kind::kMatrix:
-      multiply_matrices(context);
-      break;
-  }
+  const size_t right_index = context.node.inputs.size() - 1;
+  std::ranges::fill(context.output, 0);
+  accumulate_product<Word>({product.kind, context.get_input().shape, context.get_input(right_index).shape, context.node.shape},
+                     context.get_input_values(), context.get_input_values(right_index), {0, context.output.size()}, context.output);
   return {};
 }
 
@@ -162,5 +147,47 @@ const Definition<Product>& get_definition(const Product& /*operation*/) {
   static const ProductDefinition kDefinition;
   return kDefinition;
 }
+
+ProductShape get_product_shape(const Program& program, TensorIndex node_index) {
+  const Node& node = program.nodes[node_index];
+  return {std::get<Product>(node.operation).kind, program.nodes[node.inputs.front()].shape,
+          program.nodes[node.inputs.back()].shape, node.shape};
+}
+
+ring::Range bound_left_elements(const ProductShape& shape, ring::Range elements) {
+  if (shape.kind == Product::Kind::kBroadcast) {
+    return elements;
+  }
+  return {elements.begin / shape.output.channel_count * shape.left.channel_count,
+          ring::divide_rounding_up(elements.end, shape.output.channel_count) * shape.left.channel_count};
+}
+
+ring::Range bound_right_elements(const ProductShape& shape, ring::Range elements) {
+  if (shape.kind == Product::Kind::kSumOfSquares || (shape.kind == Product::Kind::kBroadcast && shape.right == shape.left)) {
+    return bound_left_elements(shape, elements);
+  }
+  const size_t output_row_size = size_t{shape.output.width} * shape.output.channel_count;
+  const size_t row_size = size_t{shape.right.width} * shape.right.channel_count;
+  if (shape.right.height == 1) {
+    return {0, row_size};
+  }
+  return {elements.begin / output_row_size * row_size, ring::divide_rounding_up(elements.end, output_row_size) * row_size};
+}
+
+template <ring::RingWord Word>
+void accumulate_product(const ProductShape& shape, std::span<const Word> left, std::span<const Word> right,
+                        ring::Range elements, std::span<Word> sums) {
+  const size_t channel_count = shape.output.channel_count;
+  for (size_t pixel = elements.begin / channel_count; pixel * channel_count < elements.end; ++pixel) {
+    const size_t first_element = pixel * channel_count;
+    const ring::Range channels{std::max(elements.begin, first_element) - first_element,
+                               std::min(elements.end - first_element, channel_count)};
+    accumulate_pixel(shape, &left[pixel * shape.left.channel_count], &right[get_first_right_element(shape, pixel)], channels,
+                     sums.subspan(first_element + channels.begin - elements.begin, channels.get_size()));
+  }
+}
+
+template void accumulate_product(const ProductShape&, std::span<const uint32_t>, std::span<const uint32_t>, ring::Range, std::span<uint32_t>);
+template void accumulate_product(const ProductShape&, std::span<const uint64_t>, std::span<const uint64_t>, ring::Range, std::span<uint64_t>);
 
 }  // namespace twinfer::model
