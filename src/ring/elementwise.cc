@@ -78,6 +78,24 @@ HWY_INLINE uint64_t sum_values(const std::byte* bytes, size_t value_count) {
 uint64_t sum_narrow(const std::byte* bytes, size_t value_count) { return sum_values<uint32_t>(bytes, value_count); }
 uint64_t sum_wide(const std::byte* bytes, size_t value_count) { return sum_values<uint64_t>(bytes, value_count); }
 
+template <typename Word>
+HWY_INLINE void add_running_values(std::span<const Word> values, Word* sum, Word* sum_of_sums) {
+  const hn::CappedTag<Word, 16> tag;
+  for (size_t index = 0; index < values.size(); index += hn::Lanes(tag)) {
+    const auto earlier_sum = hn::LoadU(tag, sum + index);
+    hn::StoreU(hn::Add(hn::LoadU(tag, sum_of_sums + index), earlier_sum), tag, sum_of_sums + index);
+    hn::StoreU(hn::Add(earlier_sum, hn::LoadU(tag, &values[index])), tag, sum + index);
+  }
+}
+
+void add_running_narrow(std::span<const uint32_t> values, uint32_t* sum, uint32_t* sum_of_sums) {
+  add_running_values(values, sum, sum_of_sums);
+}
+
+void add_running_wide(std::span<const uint64_t> values, uint64_t* sum, uint64_t* sum_of_sums) {
+  add_running_values(values, sum, sum_of_sums);
+}
+
 }  // namespace twinfer::ring::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -86,6 +104,8 @@ namespace twinfer::ring {
 
 HWY_EXPORT(multiply_add_narrow);
 HWY_EXPORT(multiply_add_wide);
+HWY_EXPORT(add_running_narrow);
+HWY_EXPORT(add_running_wide);
 HWY_EXPORT(sum_narrow);
 HWY_EXPORT(sum_wide);
 
@@ -107,6 +127,16 @@ void multiply_add(std::span<const uint64_t> values, uint64_t multiplier, std::sp
 void subtract_in_ring(std::span<const uint64_t> values, unsigned ring_bits, std::span<uint64_t> difference) {
   TWINFER_CHECK(values.size() == difference.size() && ring_bits >= 1 && ring_bits <= 64);
   HWY_DYNAMIC_DISPATCH(multiply_add_wide)(values, UINT64_MAX, get_ring_mask<uint64_t>(ring_bits), difference.data());
+}
+
+void add_running_sums(std::span<const uint32_t> values, std::span<uint32_t> sum, std::span<uint32_t> sum_of_sums) {
+  TWINFER_CHECK(values.size() % 16 == 0 && values.size() == sum.size() && values.size() == sum_of_sums.size());
+  HWY_DYNAMIC_DISPATCH(add_running_narrow)(values, sum.data(), sum_of_sums.data());
+}
+
+void add_running_sums(std::span<const uint64_t> values, std::span<uint64_t> sum, std::span<uint64_t> sum_of_sums) {
+  TWINFER_CHECK(values.size() % 16 == 0 && values.size() == sum.size() && values.size() == sum_of_sums.size());
+  HWY_DYNAMIC_DISPATCH(add_running_wide)(values, sum.data(), sum_of_sums.data());
 }
 
 uint64_t compute_checksum(std::span<const uint64_t> values) { return compute_byte_checksum(std::as_bytes(values)); }

@@ -16,6 +16,10 @@ void multiply_add(std::span<const uint64_t> values, uint64_t multiplier, std::sp
 void subtract_in_ring(std::span<const uint32_t> values, unsigned ring_bits, std::span<uint32_t> difference);
 void subtract_in_ring(std::span<const uint64_t> values, unsigned ring_bits, std::span<uint64_t> difference);
 
+// sum_of_sums[i] += sum[i], and then sum[i] += values[i]. The spans have equal sizes, which are multiples of 16.
+void add_running_sums(std::span<const uint32_t> values, std::span<uint32_t> sum, std::span<uint32_t> sum_of_sums);
+void add_running_sums(std::span<const uint64_t> values, std::span<uint64_t> sum, std::span<uint64_t> sum_of_sums);
+
 // The sum modulo 2^64, which any change within one value alters. It is as secret as the values.
 uint64_t compute_checksum(std::span<const uint32_t> values);
 uint64_t compute_checksum(std::span<const uint64_t> values);

@@ -1,4 +1,5 @@
 #include "protocol/lowering/lowering.h"
+#include "protocol/steps/product_step.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -11,10 +12,24 @@ class ProductLowering final : public OperationLowering<model::Product> {
 
   NominalFlights count_nominal_flights(const model::Product& /*product*/) const override { return {.in_openings = 1}; }
 
-  NodeSize bound_size(const model::Product& /*product*/, const SizeContext& /*context*/) const override { return {}; }
+  NodeSize bound_size(const model::Product& /*product*/, const SizeContext& context) const override {
+    const model::ProductShape shape = model::get_product_shape(context.program, context.node_index);
+    const size_t offset_count = size_t{shape.left.height} + shape.left.width + shape.left.channel_count;
+    // The slots and stages count as a gate. The OTs take up to a chunk per block, or one per 32 scalars.
+    return {.value = {2, 0},
+            .gate_count = 1,
+            .chunk_count = count_blocks(shape.left.get_element_count()) + shape.right.get_element_count() / 32 + 8,
+            .other_bytes = 8 * offset_count * sizeof(int32_t)};
+  }
 
-  Expression lower_node(const model::Product& /*product*/, LoweringContext& /*context*/) const override {
-    abort_on_failed_check("create_plan() refuses a Product", __FILE__, __LINE__);
+  Expression lower_node(const model::Product& /*product*/, LoweringContext& context) const override {
+    std::vector<Expression> factors;
+    for (size_t index = 0; index < context.get_node().inputs.size(); ++index) {
+      context.store_input(index);
+      factors.push_back(context.get_input(index));
+    }
+    return apply_product(context.builder, model::get_product_shape(context.builder.get_program(), context.node_index), factors,
+                         context.get_ring_bits());
   }
 };
 

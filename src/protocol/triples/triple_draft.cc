@@ -1,0 +1,58 @@
+#include "protocol/triples/triple_draft.h"
+
+#include "protocol/tensor_store.h"
+#include "ring/elementwise.h"
+
+namespace twinfer::protocol {
+
+TripleDraft::TripleDraft(const TripleRecord& record, Role role, ChunkStore& chunks, ChunkStore& ot_chunks,
+                         ring::ChecksumBalance& checksum)
+    : record_(record),
+      role_(role),
+      chunks_(chunks),
+      ot_chunks_(ot_chunks),
+      checksum_(checksum),
+      next_round_indexes_(record.exchange->get_unit_count()),
+      remaining_unit_count_(next_round_indexes_.size()) {}
+
+void TripleDraft::run_round(size_t round_index, size_t unit_index, Bytes received, MutableBytes message) {
+  TWINFER_CHECK(std::exchange(next_round_indexes_[unit_index], round_index + 1) == round_index);
+  if (round_index == 0) {
+    record_.exchange->write_unit(role_, unit_index, *this, message);
+    return;
+  }
+  record_.exchange->read_unit(role_, unit_index, *this, received);
+  if (--remaining_unit_count_ == 0) {
+    for (size_t block = 0; block < record_.ots.pads.block_count; ++block) {
+      checksum_.subtract_values(get_ot_block(block));
+      ot_chunks_.consume_piece(record_.ots.pads, {block, block + 1});
+    }
+  }
+}
+
+Bytes TripleDraft::get_ot_block(size_t block_index) {
+  return ot_chunks_.get_piece(record_.ots.pads, {block_index, block_index + 1});
+}
+
+void TripleDraft::store_blocks(TriplePart part, size_t first_block_index, std::span<const uint64_t> words) {
+  for (size_t index = 0; index < count_blocks(words.size()); ++index) {
+    const size_t block = first_block_index + index;
+    const MutableBytes packed = chunks_.get_piece(record_.parts[part], {block, block + 1});
+    ring::pack_bits(select_units(words, {index, index + 1}, ring::kBlockElementCount), record_.ring_bits, packed);
+    checksum_.add_values(packed);
+  }
+}
+
+void TripleDraft::add_to_share(size_t first_block_index, std::span<const uint64_t> words) {
+  ring::WideRingArray sums(words.size());
+  for (size_t index = 0; index < count_blocks(words.size()); ++index) {
+    const size_t block = first_block_index + index;
+    const Bytes packed = chunks_.get_piece(record_.parts[kProductShare], {block, block + 1});
+    ring::unpack_bits(packed, record_.ring_bits, select_units(std::span(sums), {index, index + 1}, ring::kBlockElementCount));
+    checksum_.subtract_values(packed);
+  }
+  ring::multiply_add(words, 1, sums);
+  store_blocks(kProductShare, first_block_index, sums);
+}
+
+}  // namespace twinfer::protocol
