@@ -55,7 +55,7 @@ OperationCase add_case(const model::Gather& /*operation*/, ModelBuilder& builder
 }
 OperationCase add_case(const model::Product& /*operation*/, ModelBuilder& builder) {
   const TensorIndex scales = builder.add_constant({1, 1, 2}, false);
-  return {.output = builder.add_product(model::Product::Kind::kBroadcast, {0, scales}), .is_refused = true};
+  return {builder.add_product(model::Product::Kind::kBroadcast, {0, scales}), {1, 1, 1}, {3584, 3584, 3584}};
 }
 
 template <size_t... kIndexes>

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 
 #include "base/check.h"
 #include "protocol/ot_gates/halves.h"
 #include "protocol/tensor_store.h"
+#include "protocol/triples/triple_draft.h"
 #include "ring/elementwise.h"
 
 namespace twinfer::protocol {
@@ -50,6 +52,9 @@ size_t PairBundleLayout::count_ot_blocks(Role receiver_role) const {
   for (const GuardRecord& guard : guards) {
     count += count_record_ot_blocks(guard.ots, receiver_role);
   }
+  for (const TripleRecord& triple : triples) {
+    count += count_record_ot_blocks(triple.ots, receiver_role);
+  }
   return count;
 }
 
@@ -86,6 +91,10 @@ struct BundleDraft::State {
       guards.push_back({Buffer(block_count * guard.ots.gate->get_state_bytes_per_block(side)),
                         std::vector<uint8_t>(block_count, side)});
       guarded_block_count += block_count;
+    }
+    for (const TripleRecord& triple : layout->triples) {
+      add_ot_ranges(triple.ots, guard_chunks);
+      triples.emplace_back(triple, role, chunks, guard_chunks, checksum);
     }
     for (const OpeningRecord& opening : layout->openings) {
       missing_block_count += opening.mask.block_count;
@@ -189,6 +198,7 @@ struct BundleDraft::State {
   ring::ChecksumBalance checksum;  // Of both stores and the guard gates' states.
   ByRole<Direction> directions;    // By receiver.
   std::vector<Guard> guards;
+  std::deque<TripleDraft> triples;
   std::atomic<size_t> missing_block_count = 0;  // Of the masks and products.
   std::atomic<bool> has_checked_pads = false;
   std::atomic<size_t> guarded_block_count = 0;
@@ -286,6 +296,12 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
   });
 }
 
+void BundleDraft::run_triple_round(size_t triple_index, size_t round_index, size_t unit_index, Bytes received,
+                                   MutableBytes message) {
+  TWINFER_CHECK(state_->has_checked_pads);
+  state_->triples[triple_index].run_round(round_index, unit_index, received, message);
+}
+
 void BundleDraft::compute_checksums(ChunkChecksums& checksums) const {
   checksums.add_chunks(state_->chunks.get_chunks());
 }
@@ -299,6 +315,7 @@ std::vector<Buffer> BundleDraft::release_chunks() && {
   TWINFER_CHECK(state->has_checked_pads);
   TWINFER_CHECK(state->missing_block_count == 0);
   TWINFER_CHECK(state->guarded_block_count == 0);
+  TWINFER_CHECK(std::ranges::all_of(state->triples, &TripleDraft::is_complete));
   return std::move(state->chunks).release_chunks();
 }
 

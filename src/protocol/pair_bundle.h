@@ -2,6 +2,7 @@
 //
 //   Per opening:      the share A_i of the input mask.
 //   Per convolution:  the share C_i of C = (B_0 - B_1) * (A_1 - A_0), which is symmetric in the parties.
+//   Per Product:      the masks of both factors, and a share of their product (triples/triple_exchange.h).
 //   Per gate:         the pads and choice bits of random OTs (ot_gates/ot_gate.h).
 //
 // The triple generator returns each C_i with a guard bit m_i, such that C = C_0 + C_1 + m_0 m_1. If a product's only
@@ -19,6 +20,7 @@
 #include "base/buffer.h"
 #include "protocol/material.h"
 #include "protocol/ot_gates/ot_gate.h"
+#include "protocol/triples/triple_exchange.h"
 #include "ring/shape.h"
 
 namespace twinfer::protocol {
@@ -68,16 +70,25 @@ struct ProductRecord {
   std::optional<Material> guard_bits;  // Only if a gate takes them.
 };
 
+// The triple of one Product.
+struct TripleRecord {
+  std::shared_ptr<const TripleExchange> exchange;
+  unsigned ring_bits = 0;
+  PadRecord ots;  // In the guard chunks.
+  std::array<Material, kTriplePartCount> parts;
+};
+
 // Immutable. Both parties derive the same layout from the program.
 struct PairBundleLayout {
   std::vector<OpeningRecord> openings;
   std::vector<ProductRecord> products;  // Indexed by weight layer.
   std::vector<PadRecord> gates;
+  std::vector<TripleRecord> triples;
   std::vector<GuardRecord> guards;  // In the order of the weight layers and their blocks.
   ByRole<std::vector<size_t>> chunk_byte_counts;
   ByRole<std::vector<size_t>> guard_chunk_byte_counts;
 
-  // The number of OT blocks whose receiver has `receiver_role`, including those of `guards`.
+  // The number of OT blocks whose receiver has `receiver_role`, including those of `guards` and `triples`.
   size_t count_ot_blocks(Role receiver_role) const;
 };
 
@@ -118,11 +129,16 @@ class BundleDraft {
   void run_guard_round(size_t guard_index, size_t round_index, ring::Range blocks, Bytes received,
                        MutableBytes message);
 
+  // See TripleDraft::run_round(). Requires accept_pads().
+  void run_triple_round(size_t triple_index, size_t round_index, size_t unit_index, Bytes received,
+                        MutableBytes message);
+
   // Requires that no job writes to the draft any more.
   void compute_checksums(ChunkChecksums& checksums) const;
   // Whether the result of compute_checksums() shows the values as they were stored.
   bool matches_checksums(const ChunkChecksums& checksums) const;
-  // BundleHalf::chunks. Requires that every block is stored and that every guard bit is removed.
+  // BundleHalf::chunks. Requires that every block is stored, that every guard bit is removed, and that every triple is
+  // complete.
   std::vector<Buffer> release_chunks() &&;
 
  private:

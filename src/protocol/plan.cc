@@ -35,10 +35,12 @@ std::shared_ptr<const Plan> lower_program(model::Program source, const ProgramAn
   return std::move(builder).finish_plan(expression_bytes);
 }
 
-Status check_operations(const model::Program& program) {
+Status check_operations(const model::Program& program, Mode mode) {
   for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
     const model::Operation& operation = program.nodes[index].operation;
-    if (std::holds_alternative<model::Spline>(operation) || std::holds_alternative<model::Product>(operation)) {
+    const auto* product = std::get_if<model::Product>(&operation);
+    if (std::holds_alternative<model::Spline>(operation) ||
+        (product != nullptr && product->kind == model::Product::Kind::kMatrix && mode == Mode::kPair)) {
       return make_error(ErrorCode::kInvalidArgument, "the servers have no protocol for {}",
                         model::describe_node(program, index));
     }
@@ -57,7 +59,7 @@ std::vector<unsigned> derive_ring_bits(const model::Program& program) {
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode, size_t max_memory_bytes,
                                                 const LinkProfile& link) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
-  TWINFER_RETURN_IF_ERROR(check_operations(program));
+  TWINFER_RETURN_IF_ERROR(check_operations(program, mode));
   const ProgramAnalysis analysis = analyze_program(program);
   // A client's shares have 32 bits, and the extension to a wider ring needs a spare one.
   if (select_word_bits(analysis) > 32 &&

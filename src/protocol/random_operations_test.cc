@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "model/testing/test_models.h"
+#include "model/testing/wide_models.h"
 #include "protocol/testing/lazy_evaluation.h"
 
 namespace twinfer::protocol {
@@ -14,6 +15,22 @@ TEST_P(RandomOperationsTest, GathersAreExact) {
     testing::expect_exact_result(model::testing::build_random_model(seed, {.has_gathers = true}), GetParam(), seed);
   }
   testing::expect_exact_result(model::testing::build_segmentation_model(1, 64, /*has_scores=*/true), GetParam(), 1);
+}
+
+TEST_P(RandomOperationsTest, ProductsAreExactInNarrowAndWideRings) {
+  for (uint64_t seed = 0; seed < 80; ++seed) {
+    model::CompiledModel model = model::testing::build_random_model(seed, {.has_products = true});
+    if (seed % 2 == 1) {
+      model = model::testing::widen_rings(std::move(model), 38, seed);
+    }
+    if (GetParam() == Mode::kDealer || create_plan(model.manifest.program, Mode::kPair).is_ok()) {
+      testing::expect_exact_result(model, GetParam(), seed);
+    }
+  }
+}
+
+TEST_P(RandomOperationsTest, ProductsOfSeveralChunksAreExact) {
+  testing::expect_exact_result(model::testing::build_product_model(1, 72), GetParam(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(BothModes, RandomOperationsTest, ::testing::Values(Mode::kDealer, Mode::kPair));

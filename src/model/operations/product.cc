@@ -55,7 +55,8 @@ void accumulate_pixel(const ProductShape& shape, const Word* left, const Word* r
     sums[0] = std::inner_product(left, left + term_count, right, sums[0]);
   } else if (shape.kind == Product::Kind::kMatrix) {
     for (size_t term = 0; term < term_count; ++term) {
-      ring::multiply_add(std::span(right + term * shape.right.channel_count + channels.begin, sums.size()), left[term], sums);
+      ring::multiply_add(std::span(right + term * shape.right.channel_count + channels.begin, sums.size()), left[term],
+                         sums);
     }
   } else if (shape.right.channel_count == 1) {
     ring::multiply_add(std::span(left + channels.begin, sums.size()), right[0], sums);
@@ -70,8 +71,9 @@ template <ring::RingWord Word>
 Status evaluate_product(const Product& product, const EvaluationContext<Word>& context) {
   const size_t right_index = context.node.inputs.size() - 1;
   std::ranges::fill(context.output, 0);
-  accumulate_product<Word>({product.kind, context.get_input().shape, context.get_input(right_index).shape, context.node.shape},
-                     context.get_input_values(), context.get_input_values(right_index), {0, context.output.size()}, context.output);
+  accumulate_product<Word>(
+      {product.kind, context.get_input().shape, context.get_input(right_index).shape, context.node.shape},
+      context.get_input_values(), context.get_input_values(right_index), {0, context.output.size()}, context.output);
   return {};
 }
 
@@ -163,7 +165,8 @@ ring::Range bound_left_elements(const ProductShape& shape, ring::Range elements)
 }
 
 ring::Range bound_right_elements(const ProductShape& shape, ring::Range elements) {
-  if (shape.kind == Product::Kind::kSumOfSquares || (shape.kind == Product::Kind::kBroadcast && shape.right == shape.left)) {
+  if (shape.kind == Product::Kind::kSumOfSquares ||
+      (shape.kind == Product::Kind::kBroadcast && shape.right == shape.left)) {
     return bound_left_elements(shape, elements);
   }
   const size_t output_row_size = size_t{shape.output.width} * shape.output.channel_count;
@@ -171,7 +174,8 @@ ring::Range bound_right_elements(const ProductShape& shape, ring::Range elements
   if (shape.right.height == 1) {
     return {0, row_size};
   }
-  return {elements.begin / output_row_size * row_size, ring::divide_rounding_up(elements.end, output_row_size) * row_size};
+  return {elements.begin / output_row_size * row_size,
+          ring::divide_rounding_up(elements.end, output_row_size) * row_size};
 }
 
 template <ring::RingWord Word>
@@ -182,12 +186,14 @@ void accumulate_product(const ProductShape& shape, std::span<const Word> left, s
     const size_t first_element = pixel * channel_count;
     const ring::Range channels{std::max(elements.begin, first_element) - first_element,
                                std::min(elements.end - first_element, channel_count)};
-    accumulate_pixel(shape, &left[pixel * shape.left.channel_count], &right[get_first_right_element(shape, pixel)], channels,
-                     sums.subspan(first_element + channels.begin - elements.begin, channels.get_size()));
+    accumulate_pixel(shape, &left[pixel * shape.left.channel_count], &right[get_first_right_element(shape, pixel)],
+                     channels, sums.subspan(first_element + channels.begin - elements.begin, channels.get_size()));
   }
 }
 
-template void accumulate_product(const ProductShape&, std::span<const uint32_t>, std::span<const uint32_t>, ring::Range, std::span<uint32_t>);
-template void accumulate_product(const ProductShape&, std::span<const uint64_t>, std::span<const uint64_t>, ring::Range, std::span<uint64_t>);
+template void accumulate_product(const ProductShape&, std::span<const uint32_t>, std::span<const uint32_t>, ring::Range,
+                                 std::span<uint32_t>);
+template void accumulate_product(const ProductShape&, std::span<const uint64_t>, std::span<const uint64_t>, ring::Range,
+                                 std::span<uint64_t>);
 
 }  // namespace twinfer::model

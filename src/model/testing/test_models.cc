@@ -236,6 +236,26 @@ CompiledModel build_segmentation_model(uint64_t seed, uint32_t image_size, bool 
   return set_clips(std::move(model), true);
 }
 
+CompiledModel build_product_model(uint64_t seed, uint32_t image_size) {
+  constexpr uint32_t kChannelCount = 6;
+  constexpr uint32_t kActivationBits = 7;
+  ModelBuilder builder(seed, {image_size, image_size, 1});
+  const auto requantize = [&](TensorIndex input) { return builder.add_requantize(input, kActivationBits, -32); };
+  const auto sum_pixels = [&](TensorIndex input) { return builder.add_sum_pool(input, make_window(image_size)); };
+  TensorIndex tensor = requantize(builder.add_convolution(0, kChannelCount, make_window(3, 1, 1)));
+  const TensorIndex scales = requantize(builder.add_fully_connected(sum_pixels(tensor), kChannelCount));
+  tensor = requantize(builder.add_product(Product::Kind::kBroadcast, {tensor, scales}));
+  const TensorIndex norms = requantize(builder.add_product(Product::Kind::kSumOfSquares, {tensor}));
+  tensor = requantize(builder.add_product(Product::Kind::kBroadcast, {tensor, norms}));
+  Gather transposition = make_gather(builder.get_shape(tensor), list_indexes(image_size), list_indexes(image_size),
+                                     list_indexes(kChannelCount));
+  std::swap(transposition.axes[0], transposition.axes[1]);
+  tensor =
+      builder.add_weighted_sum({tensor, builder.add_gather(tensor, transposition, builder.get_shape(tensor))}, {1, 3});
+  tensor = builder.add_fully_connected(sum_pixels(tensor), 3);
+  return set_clips(std::move(builder).build_model("products", {tensor}), true);
+}
+
 RingArray generate_input(const Program& program, uint64_t seed) {
   std::mt19937_64 generator(seed);
   const auto& input = std::get<Input>(program.nodes[0].operation);

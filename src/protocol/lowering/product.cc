@@ -28,8 +28,8 @@ class ProductLowering final : public OperationLowering<model::Product> {
       context.store_input(index);
       factors.push_back(context.get_input(index));
     }
-    return apply_product(context.builder, model::get_product_shape(context.builder.get_program(), context.node_index), factors,
-                         context.get_ring_bits());
+    return apply_product(context.builder, model::get_product_shape(context.builder.get_program(), context.node_index),
+                         factors, context.get_ring_bits());
   }
 };
 

@@ -221,6 +221,24 @@ Material PlanBuilder::add_product_share() {
   return product.share;
 }
 
+TripleRecord PlanBuilder::add_triple(std::shared_ptr<const TripleExchange> exchange, unsigned ring_bits) {
+  TripleRecord record{exchange, ring_bits, {exchange->get_ots(), kRole0}};
+  const size_t ot_block_count = exchange->get_ot_block_count();
+  record.ots.pads =
+      append_material(pair_bundle_.guard_chunk_byte_counts, ot_block_count, get_pad_bytes_per_block(record.ots));
+  plan_->memory_bytes += record.ots.gate->get_memory_bytes();
+  for (const Role role : kRoles) {
+    plan_->node_costs[node_index_].ot_counts[role] +=
+        ot_block_count * ring::kBlockElementCount * record.ots.gate->get_cost().ot_counts[role];
+  }
+  for (size_t part = 0; part < kTriplePartCount; ++part) {
+    record.parts[part] = add_material(count_blocks(exchange->get_element_count(static_cast<TriplePart>(part))),
+                                      get_packed_bytes_per_block(ring_bits));
+  }
+  transcript_.add_integers({ot_block_count, exchange->get_unit_count(), exchange->get_message_bytes(kRole0, 0)});
+  return pair_bundle_.triples.emplace_back(std::move(record));
+}
+
 Tensor PlanBuilder::add_input() {
   const ring::Shape shape = get_program().nodes[0].shape;
   layout_->input_buffer = add_party_buffer(get_padded_element_count(shape));

@@ -61,6 +61,7 @@ class PlanBuilder {
   Material add_product_share();
   // The sum of the products of these Convolution nodes, which are in ascending order and have one shape and ring.
   ProductRecord add_product_sum(std::span<const model::TensorIndex> node_indexes);
+  TripleRecord add_triple(std::shared_ptr<const TripleExchange> exchange, unsigned ring_bits);
 
   Tensor add_input();
   void add_output(const Tensor& tensor);

@@ -17,7 +17,8 @@ struct OpenedFactor {
 template <ring::RingWord Word>
 OpenedFactor open_factor(PlanBuilder& builder, const Expression& expression, const Tensor& mask, unsigned ring_bits) {
   // A product with an offset has no shares.
-  const Tensor share = has_offset(expression) ? share_offset(builder, expression, ring_bits) : store_expression(builder, expression);
+  const Tensor share =
+      has_offset(expression) ? share_offset(builder, expression, ring_bits) : store_expression(builder, expression);
   const size_t element_count = share.shape.get_element_count();
   const size_t bytes_per_block = ring_bits * ring::kBlockBytesPerBit;
   const ring::StreamId padding_stream{builder.allocate_gate_index(), 0};
@@ -28,7 +29,8 @@ OpenedFactor open_factor(PlanBuilder& builder, const Expression& expression, con
       std::ranges::copy(state.tensors.get_blocks<Word>(share.share_buffer, piece), masked.begin());
       ring::subtract_in_ring(state.tensors.get_blocks<Word>(mask.share_buffer, piece), ring_bits, masked);
       // A stored mask ends with the tensor, and a gate's output has shares in its padding.
-      if (const size_t padding_count = std::max(get_block_elements(piece).end, element_count) - element_count; padding_count > 0) {
+      if (const size_t padding_count = std::max(get_block_elements(piece).end, element_count) - element_count;
+          padding_count > 0) {
         alignas(64) std::array<Word, ring::kBlockElementCount> padding;
         state.prg.fill_words(padding_stream, 0, std::span<Word>(padding));
         std::copy_n(padding.begin(), padding_count, masked.last(padding_count).begin());
@@ -36,13 +38,14 @@ OpenedFactor open_factor(PlanBuilder& builder, const Expression& expression, con
       ring::pack_bits(masked, ring_bits, select_units(message, relative_piece, bytes_per_block));
     });
   };
-  const StageIndex send_stage = builder.add_stage(
-      {.name = "send factor",
-       .unit_count = count_blocks(element_count),
-       .dependencies = append_items(list_dependencies(create_expression(share)), list_dependencies(create_expression(mask))),
-       .message_bytes_per_unit = {bytes_per_block, bytes_per_block},
-       .gate_index = padding_stream.gate_index},
-      {{share.share_buffer, mask.share_buffer}, send_blocks});
+  const StageIndex send_stage =
+      builder.add_stage({.name = "send factor",
+                         .unit_count = count_blocks(element_count),
+                         .dependencies = append_items(list_dependencies(create_expression(share)),
+                                                      list_dependencies(create_expression(mask))),
+                         .message_bytes_per_unit = {bytes_per_block, bytes_per_block},
+                         .gate_index = padding_stream.gate_index},
+                        {{share.share_buffer, mask.share_buffer}, send_blocks});
 
   const BufferIndex output = builder.add_party_buffer(get_padded_element_count(share.shape));
   const auto receive_blocks = [=](PartyState& state, ring::Range blocks, Bytes received, MutableBytes) {
@@ -65,7 +68,8 @@ ring::Range get_output_elements(const model::ProductShape& shape, ring::Range bl
 }
 
 template <ring::RingWord Word>
-Tensor multiply_factors(PlanBuilder& builder, const model::ProductShape& shape, const OpenedFactor& left, const OpenedFactor& right) {
+Tensor multiply_factors(PlanBuilder& builder, const model::ProductShape& shape, const OpenedFactor& left,
+                        const OpenedFactor& right) {
   Expression sum = create_expression(left.share);
   add_expression(sum, create_expression(left.received), 1);
   const Tensor left_sum = store_expression(builder, sum);
@@ -75,7 +79,8 @@ Tensor multiply_factors(PlanBuilder& builder, const model::ProductShape& shape, 
                         return tensor.get_producing_units(bound_elements(shape, get_output_elements(shape, blocks)));
                       }};
   };
-  const std::array operands = {left_sum.share_buffer, right.share.share_buffer, left.mask.share_buffer, right.received.share_buffer};
+  const std::array operands = {left_sum.share_buffer, right.share.share_buffer, left.mask.share_buffer,
+                               right.received.share_buffer};
   const BufferIndex output = builder.add_party_buffer(get_padded_element_count(shape.output));
   const auto multiply_blocks = [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes) {
     visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
@@ -83,16 +88,18 @@ Tensor multiply_factors(PlanBuilder& builder, const model::ProductShape& shape, 
       std::ranges::fill(sums, 0);
       for (const size_t index : {0, 2}) {
         model::accumulate_product<Word>(shape, state.tensors.get_buffer<Word>(operands[index]),
-                                        state.tensors.get_buffer<Word>(operands[index + 1]), get_output_elements(shape, piece), sums);
+                                        state.tensors.get_buffer<Word>(operands[index + 1]),
+                                        get_output_elements(shape, piece), sums);
       }
       state.tensors.get_tensor_checksum(output).add_values(sums);
     });
   };
-  const StageIndex stage = builder.add_stage({.name = "multiply factors",
-                                              .unit_count = count_blocks(shape.output.get_element_count()),
-                                              .dependencies = {create_dependency(left_sum, model::bound_left_elements),
-                                                               create_dependency(right.received, model::bound_right_elements)}},
-                                             {append_items<BufferIndex>({operands.begin(), operands.end()}, {output}), multiply_blocks});
+  const StageIndex stage =
+      builder.add_stage({.name = "multiply factors",
+                         .unit_count = count_blocks(shape.output.get_element_count()),
+                         .dependencies = {create_dependency(left_sum, model::bound_left_elements),
+                                          create_dependency(right.received, model::bound_right_elements)}},
+                        {append_items<BufferIndex>({operands.begin(), operands.end()}, {output}), multiply_blocks});
   return create_block_tensor(shape.output, output, stage);
 }
 

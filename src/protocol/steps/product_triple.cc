@@ -20,8 +20,9 @@ Tensor add_source_stage(PlanBuilder& builder, const char* name, const ring::Shap
       state.tensors.get_tensor_checksum(output).add_values(words);
     });
   };
-  return create_block_tensor(shape, output,
-                             builder.add_stage({.name = name, .unit_count = count_blocks(shape.get_element_count())}, {{output}, run_blocks}));
+  return create_block_tensor(
+      shape, output,
+      builder.add_stage({.name = name, .unit_count = count_blocks(shape.get_element_count())}, {{output}, run_blocks}));
 }
 
 template <ring::RingWord Word>
@@ -29,12 +30,14 @@ ProductTriple deal_triple(PlanBuilder& builder, const model::ProductShape& shape
   ProductTriple triple;
   const uint32_t gate_index = builder.allocate_gate_index();
   const std::array shapes = {shape.left, shape.right};
-  const std::array<ring::StreamId, 2> streams = {{{gate_index, 0}, {gate_index, shape.kind == Kind::kSumOfSquares ? 0U : 1U}}};
+  const std::array<ring::StreamId, 2> streams = {
+      {{gate_index, 0}, {gate_index, shape.kind == Kind::kSumOfSquares ? 0U : 1U}}};
   for (size_t index = 0; index < (shape.kind == Kind::kSumOfSquares ? 1 : 2); ++index) {
-    triple.masks.push_back(add_source_stage<Word>(
-        builder, "draw mask", shapes[index], [stream = streams[index]](PartyState& state, ring::Range piece, std::span<Word> words) {
-          state.prg.fill_words(stream, get_block_elements(piece).begin, words);
-        }));
+    triple.masks.push_back(
+        add_source_stage<Word>(builder, "draw mask", shapes[index],
+                               [stream = streams[index]](PartyState& state, ring::Range piece, std::span<Word> words) {
+                                 state.prg.fill_words(stream, get_block_elements(piece).begin, words);
+                               }));
   }
   const BufferIndex left = builder.add_dealer_buffer(get_padded_element_count(shape.left));
   const BufferIndex right = builder.add_dealer_buffer(get_padded_element_count(shape.right));
@@ -43,10 +46,13 @@ ProductTriple deal_triple(PlanBuilder& builder, const model::ProductShape& shape
     const std::span<Word> sums = state.tensors.get_buffer<Word>(product);
     std::ranges::fill(sums, 0);
     for (const bool is_left_seeded : {false, true}) {
-      (is_left_seeded ? state.seeded_prg : state.corrected_prg).fill_words(streams[0], 0, state.tensors.get_buffer<Word>(left));
-      (is_left_seeded ? state.corrected_prg : state.seeded_prg).fill_words(streams[1], 0, state.tensors.get_buffer<Word>(right));
-      model::accumulate_product<Word>(shape, state.tensors.get_buffer<Word>(left), state.tensors.get_buffer<Word>(right),
-                                      {0, shape.output.get_element_count()}, sums);
+      (is_left_seeded ? state.seeded_prg : state.corrected_prg)
+          .fill_words(streams[0], 0, state.tensors.get_buffer<Word>(left));
+      (is_left_seeded ? state.corrected_prg : state.seeded_prg)
+          .fill_words(streams[1], 0, state.tensors.get_buffer<Word>(right));
+      model::accumulate_product<Word>(shape, state.tensors.get_buffer<Word>(left),
+                                      state.tensors.get_buffer<Word>(right), {0, shape.output.get_element_count()},
+                                      sums);
     }
     state.tensors.get_tensor_checksum(product).add_values(sums);
   };
@@ -58,7 +64,8 @@ ProductTriple deal_triple(PlanBuilder& builder, const model::ProductShape& shape
 template <ring::RingWord Word>
 Tensor load_triple_part(PlanBuilder& builder, const TripleRecord& record, TriplePart part, const ring::Shape& shape) {
   return add_source_stage<Word>(builder, part == kProductShare ? "load C" : "load mask", shape,
-                                [material = record.parts[part], ring_bits = record.ring_bits](PartyState& state, ring::Range piece, std::span<Word> words) {
+                                [material = record.parts[part], ring_bits = record.ring_bits](
+                                    PartyState& state, ring::Range piece, std::span<Word> words) {
                                   take_words(state, material, piece, ring_bits, words);
                                 });
 }
@@ -66,9 +73,11 @@ Tensor load_triple_part(PlanBuilder& builder, const TripleRecord& record, Triple
 // The exchange gives a share of each square. One block of sums takes one block of squares per channel.
 template <ring::RingWord Word>
 ProductTriple load_square_triple(PlanBuilder& builder, const model::ProductShape& shape, unsigned ring_bits) {
-  const TripleRecord record = builder.add_triple(create_square_exchange(shape.left.get_element_count(), ring_bits), ring_bits);
-  const auto sum_squares = [material = record.parts[kProductShare], ring_bits, term_count = size_t{shape.left.channel_count}](
-                               PartyState& state, ring::Range piece, std::span<Word> sums) {
+  const TripleRecord record =
+      builder.add_triple(create_square_exchange(shape.left.get_element_count(), ring_bits), ring_bits);
+  const auto sum_squares = [material = record.parts[kProductShare], ring_bits,
+                            term_count = size_t{shape.left.channel_count}](PartyState& state, ring::Range piece,
+                                                                           std::span<Word> sums) {
     std::ranges::fill(sums, 0);
     const ring::Range blocks{piece.begin * term_count, std::min(piece.end * term_count, material.block_count)};
     visit_pieces(blocks, [&](ring::Range term_piece, ring::Range relative_piece) {
@@ -111,13 +120,15 @@ ProductTriple load_scalar_triple(PlanBuilder& builder, const model::ProductShape
   const size_t scalar_count = shape.right.get_element_count();
   const size_t vector_size = shape.left.get_element_count() / scalar_count;
   const TripleRecord record = builder.add_triple(
-      create_scalar_exchange(scalar_count, vector_size, ring_bits, choose_scalar_digit_bits(vector_size, ring_bits)), ring_bits);
+      create_scalar_exchange(scalar_count, vector_size, ring_bits, choose_scalar_digit_bits(vector_size, ring_bits)),
+      ring_bits);
   const std::optional<model::Gather> order = find_vector_order(shape);
   const auto load_vectors = [&](TriplePart part) {
     const Tensor vectors = load_triple_part<Word>(builder, record, part, shape.left);
     return order ? apply_gather(builder, *order, vectors, shape.left) : vectors;
   };
-  return {{load_vectors(kLeftMask), load_triple_part<Word>(builder, record, kRightMask, shape.right)}, load_vectors(kProductShare)};
+  return {{load_vectors(kLeftMask), load_triple_part<Word>(builder, record, kRightMask, shape.right)},
+          load_vectors(kProductShare)};
 }
 
 }  // namespace

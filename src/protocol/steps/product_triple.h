@@ -7,8 +7,8 @@
 namespace twinfer::protocol {
 
 struct ProductTriple {
-  std::vector<Tensor> masks;  // Of each factor.
-  std::optional<Tensor> share;  // Of C, in Mode::kPair.
+  std::vector<Tensor> masks;                 // Of each factor.
+  std::optional<Tensor> share;               // Of C, in Mode::kPair.
   std::optional<BufferIndex> offset_buffer;  // C, in Mode::kDealer.
 };
 

@@ -19,8 +19,8 @@ class PuncturedTree {
  public:
   PuncturedTree() : nodes_(size_t{1} << kMaxTreeDepth) {}
 
-  // Each starts a tree, with the first level's OT. Every expansion of a node or a leaf uses `salt` as its stream. Without
-  // a distinct one per tree, one guess of a seed could be tested against all trees at once.
+  // Each starts a tree, with the first level's OT. Every expansion of a node or a leaf uses `salt` as its stream.
+  // Without a distinct one per tree, one guess of a seed could be tested against all trees at once.
   void start_as_sender(uint64_t salt, const NodePair& pads);
   void start_as_receiver(uint64_t salt, const TreeNode& pad, uint32_t choice);
 

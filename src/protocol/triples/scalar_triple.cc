@@ -42,7 +42,8 @@ struct ScalarLayout {
     for (unsigned first_bit = 0; first_bit < ring_bits; first_bit += digit_bits) {
       leaf_count += size_t{1} << get_depth(first_bit);
     }
-    return leaf_count * (kLeafNanoseconds + ring::divide_rounding_up(vector_size, kGeneratorWordCount) * kBatchNanoseconds);
+    return leaf_count *
+           (kLeafNanoseconds + ring::divide_rounding_up(vector_size, kGeneratorWordCount) * kBatchNanoseconds);
   }
 
   static constexpr size_t kLeafNanoseconds = 150;
@@ -60,7 +61,8 @@ template <ring::RingWord Word>
 void sum_leaves(const PuncturedTree& tree, ring::Range positions, size_t first_index, SecretArray<Word>& scratch,
                 LeafSums& sums) {
   const size_t skipped_count = positions.begin % kGeneratorWordCount;
-  const size_t size = ring::divide_rounding_up(skipped_count + positions.get_size(), kGeneratorWordCount) * kGeneratorWordCount;
+  const size_t size =
+      ring::divide_rounding_up(skipped_count + positions.get_size(), kGeneratorWordCount) * kGeneratorWordCount;
   const std::span<Word> leaf = std::span(scratch).first(size);
   const std::span<Word> total = std::span(scratch).subspan(size, size);
   const std::span<Word> weighted = std::span(scratch).subspan(2 * size, size);
@@ -126,7 +128,8 @@ Span take_bytes(size_t byte_count, Span& message) {
 // A message has the corrections of each digit but the first, the salt, and then the trees by digit, scalar and level.
 class ScalarExchange final : public TripleExchange {
  public:
-  explicit ScalarExchange(const ScalarLayout& layout) : layout_(layout), ots_(create_plain_ots(std::array{kMaxPadBits})) {
+  explicit ScalarExchange(const ScalarLayout& layout)
+      : layout_(layout), ots_(create_plain_ots(std::array{kMaxPadBits})) {
     constexpr size_t kUnitNanoseconds = 1'000'000;
     constexpr size_t kMaxUnitBlockCount = 8;  // The vectors stay in the first-level cache.
     const size_t element_count = kUnitNanoseconds * layout.vector_size / layout.estimate_nanoseconds();
@@ -245,11 +248,14 @@ class ScalarExchange final : public TripleExchange {
   // The blocks of B whose first vector begins in `elements`.
   void store_scalar_masks(Role role, ring::Range elements, TripleStore& store) const {
     const size_t block_size = ring::kBlockElementCount * layout_.vector_size;
-    for (size_t block = ring::divide_rounding_up(elements.begin, block_size); block * block_size < elements.end; ++block) {
+    for (size_t block = ring::divide_rounding_up(elements.begin, block_size); block * block_size < elements.end;
+         ++block) {
       WideRingArray masks = WideRingArray::create_zeroed(ring::kBlockElementCount);
       const size_t first_ot = block * masks.size() * layout_.ring_bits;
-      for (size_t index = 0; index < std::min(masks.size() * layout_.ring_bits, get_salt_ot_index() - first_ot); ++index) {
-        const uint64_t choice = select_ots(role, role, first_ot + index, store).get_choice(index % ring::kBlockElementCount);
+      for (size_t index = 0; index < std::min(masks.size() * layout_.ring_bits, get_salt_ot_index() - first_ot);
+           ++index) {
+        const uint64_t choice =
+            select_ots(role, role, first_ot + index, store).get_choice(index % ring::kBlockElementCount);
         masks[index / layout_.ring_bits] |= choice << index % layout_.ring_bits;
       }
       store.store_blocks(kRightMask, block, masks);
@@ -263,8 +269,8 @@ class ScalarExchange final : public TripleExchange {
 
 }  // namespace
 
-std::shared_ptr<const TripleExchange> create_scalar_exchange(size_t scalar_count, size_t vector_size, unsigned ring_bits,
-                                                             unsigned digit_bits) {
+std::shared_ptr<const TripleExchange> create_scalar_exchange(size_t scalar_count, size_t vector_size,
+                                                             unsigned ring_bits, unsigned digit_bits) {
   TWINFER_CHECK(digit_bits >= 1 && digit_bits <= kMaxTreeDepth);
   return std::make_shared<const ScalarExchange>(ScalarLayout{scalar_count, vector_size, ring_bits, digit_bits});
 }

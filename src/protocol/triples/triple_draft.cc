@@ -48,7 +48,8 @@ void TripleDraft::add_to_share(size_t first_block_index, std::span<const uint64_
   for (size_t index = 0; index < count_blocks(words.size()); ++index) {
     const size_t block = first_block_index + index;
     const Bytes packed = chunks_.get_piece(record_.parts[kProductShare], {block, block + 1});
-    ring::unpack_bits(packed, record_.ring_bits, select_units(std::span(sums), {index, index + 1}, ring::kBlockElementCount));
+    ring::unpack_bits(packed, record_.ring_bits,
+                      select_units(std::span(sums), {index, index + 1}, ring::kBlockElementCount));
     checksum_.subtract_values(packed);
   }
   ring::multiply_add(words, 1, sums);

@@ -49,8 +49,8 @@ class TripleExchange {
 
 // A vector of `vector_size` elements times a scalar, for each of `scalar_count` scalars. A and C have vector after
 // vector. See scalar_triple.cc.
-std::shared_ptr<const TripleExchange> create_scalar_exchange(size_t scalar_count, size_t vector_size, unsigned ring_bits,
-                                                             unsigned digit_bits);
+std::shared_ptr<const TripleExchange> create_scalar_exchange(size_t scalar_count, size_t vector_size,
+                                                             unsigned ring_bits, unsigned digit_bits);
 // The width that minimises a fixed sum of bytes and AES work.
 unsigned choose_scalar_digit_bits(size_t vector_size, unsigned ring_bits);
 

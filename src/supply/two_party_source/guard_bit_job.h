@@ -1,6 +1,7 @@
 // Removes the guard bits that no gate takes: one OT and k + 1 bits per output of a convolution in a ring of k bits.
 // It is the last job of a bundle. A guard bit depends on the partner's digests, so it leaves only under a pad, and each
 // pad masks one message: the job must run once, and only after the draft's OTs have passed their checks.
+// The exchanges of the Products' triples have the same requirements, so they are further tasks of this job.
 #pragma once
 
 #include <atomic>
@@ -25,10 +26,11 @@ class GuardBitJob final : public pipeline::Job {
   // Of the finished draft, once every task has run. The last task computes them, so that the event loop need not.
   std::shared_ptr<protocol::ChunkChecksums> get_checksums() const;
 
-  // Consecutive blocks of one guard record.
+  // Consecutive blocks of one guard record, or one unit of a triple's exchange.
   struct Unit {
-    size_t guard_index = 0;
+    size_t record_index = 0;
     ring::Range blocks;
+    std::optional<size_t> exchange_unit_index;
   };
 
  private:
