@@ -12,6 +12,8 @@ from PIL import Image
 from small_models import compile_linear_model, write_scans
 
 RESULT_KEYS = ("logits_fixed_point", "is_out_of_range", "clamped_activation_count")
+MODEL_CASES = [("tiny", 0), ("residual", 0), *(("random", seed) for seed in range(60))]
+MODEL_CASES += [("random_operations", seed) for seed in range(20)]
 
 
 class ParameterReader:
@@ -118,7 +120,7 @@ def evaluate_model(model_path, manifest, pixels):
     return [None if clamp_count else logits, clamp_count > 0, clamp_count]
 
 
-@pytest.mark.parametrize(("kind", "seed"), [("tiny", 0), ("residual", 0), *(("random", seed) for seed in range(60))])
+@pytest.mark.parametrize(("kind", "seed"), MODEL_CASES)
 @pytest.mark.parametrize("flags", [[], ["--without-clips"]], ids=["logits", "out_of_range"])
 def test_reference_equals_numpy(run_twinfer, write_model, tmp_path, kind, seed, flags):
     model_path = write_model(kind, seed, *flags)

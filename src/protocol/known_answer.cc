@@ -3,6 +3,7 @@
 #include "protocol/pair_bundle.h"
 #include "protocol/scan_evaluation.h"
 #include "protocol/tensor_store.h"
+#include "protocol/triples/triple_draft.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -53,6 +54,10 @@ model::Program create_program() {
     last = add_node(model::Requantize{std::min(32U, index + activation_bits + headroom_bits), index, activation_bits},
                     {last}, small);
   }
+  const model::Gather reversal{{{5, model::Gather::kZeroOffset, 3, 2}, {8, 0}}};
+  last = add_node(model::Product{}, {last, add_node(reversal, {average}, {1, 1, 8})}, small);
+  last = add_node(model::Product{},
+                  {last, add_node(model::Product{model::Product::Kind::kSumOfSquares}, {last}, {6, 6, 1})}, small);
   // A ring of 32 bits takes two products.
   program.outputs = {{add_node(model::Convolution{create_window(6, 1, 0)}, {last}, {1, 1, 5}), 32}, {joined, 12}};
   return program;
@@ -83,12 +88,13 @@ BundleDraft fill_draft(const Plan& plan, Role role, Transcript& transcript) {
   BundleDraft draft(plan.pair_bundle, role);
   for (const Role receiver_role : kRoles) {
     for (size_t index = 0, count = layout.count_ot_blocks(receiver_role); index < count; ++index) {
-      const RingArray first = transcript.generate_words(ring::kBlockElementCount);
-      const RingArray second = transcript.generate_words(ring::kBlockElementCount);
+      const size_t word_count = draft.get_pad_word_count(receiver_role, index) * ring::kBlockElementCount;
+      const RingArray first = transcript.generate_words(word_count);
+      const RingArray second = transcript.generate_words(word_count);
       if (receiver_role == role) {
-        draft.store_receiver_pads(index, OtBlockWords(first), OtBlockWords(second));
+        draft.store_receiver_pads(index, std::span(first).first<ring::kBlockElementCount>(), second);
       } else {
-        draft.store_sender_pads(index, OtBlockWords(first), OtBlockWords(second));
+        draft.store_sender_pads(index, first, second);
       }
     }
   }
@@ -131,6 +137,7 @@ ByRole<BundleHalf> create_bundle(const std::shared_ptr<const Plan>& plan, const 
     }
     ++guard_index;
   }
+  exchange_product_triples({&drafts[kRole0], &drafts[kRole1]}, [&](Bytes message) { transcript.add_bytes(message); });
   for (const Role role : kRoles) {
     halves[role].chunks = std::move(drafts[role]).release_chunks();
   }

@@ -39,6 +39,9 @@ std::vector<std::string> serialize_test_models(Serialize serialize) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     seeds.push_back(serialize(model::testing::build_random_model(seed)));
   }
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    seeds.push_back(serialize(model::testing::build_random_model(seed, {true, true, true})));
+  }
   return seeds;
 }
 

@@ -53,5 +53,14 @@ TEST(MemoryBoundTest, BoundCoversRandomGraphs) {
   }
 }
 
+TEST(MemoryBoundTest, BoundCoversGathersAndProducts) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_allocations_within_bounds(
+        model::testing::build_random_model(seed, {.has_gathers = true, .has_products = true}),
+        seed % 2 == 0 ? 1us : 1000us);
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::simulation

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/tensor_store.h"
+#include "protocol/triples/triple_draft.h"
 
 namespace twinfer::protocol::testing {
 namespace {
@@ -145,22 +146,6 @@ void remove_guard_bits(ByRole<BundleDraft*> drafts) {
   }
 }
 
-void exchange_product_triples(ByRole<BundleDraft*> drafts) {
-  for (size_t index = 0; const TripleRecord& record : drafts[0]->get_layout().triples) {
-    for (size_t unit = 0; unit < record.exchange->get_unit_count(); ++unit) {
-      ByRole<Buffer> messages;
-      for (const Role role : kRoles) {
-        messages[role] = Buffer(record.exchange->get_message_bytes(role, unit));
-        drafts[role]->run_triple_round(index, 0, unit, {}, messages[role]);
-      }
-      for (const Role role : kRoles) {
-        drafts[role]->run_triple_round(index, 1, unit, messages[get_other_role(role)], {});
-      }
-    }
-    ++index;
-  }
-}
-
 ByRole<BundleHalf> generate_ideal_bundle(const Plan& plan, const DealerWeightMask& weight_mask, Role leader_role,
                                          RandomSource& random) {
   ByRole<BundleDraft> drafts{BundleDraft(plan.pair_bundle, kRole0), BundleDraft(plan.pair_bundle, kRole1)};
@@ -169,7 +154,7 @@ ByRole<BundleHalf> generate_ideal_bundle(const Plan& plan, const DealerWeightMas
     store_ideal_triples<Word>({&drafts[0], &drafts[1]}, weight_mask, leader_role, random);
   });
   remove_guard_bits({&drafts[0], &drafts[1]});
-  exchange_product_triples({&drafts[0], &drafts[1]});
+  exchange_product_triples({&drafts[0], &drafts[1]}, [](Bytes) {});
   return {BundleHalf{random.generate_seed(), kRole0, std::move(drafts[0]).release_chunks()},
           BundleHalf{random.generate_seed(), kRole1, std::move(drafts[1]).release_chunks()}};
 }

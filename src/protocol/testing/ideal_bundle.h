@@ -15,7 +15,6 @@ template <ring::RingWord Word = uint32_t>
 void store_ideal_triples(ByRole<BundleDraft*> drafts, const DealerWeightMask& weight_mask, Role leader_role,
                          RandomSource& random);
 void remove_guard_bits(ByRole<BundleDraft*> drafts);
-void exchange_product_triples(ByRole<BundleDraft*> drafts);
 
 // The C that each record's shares must add up to, from A_1 - A_0 of each convolution's input. Empty if the record has a
 // sum_layer.

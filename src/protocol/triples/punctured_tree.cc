@@ -1,7 +1,6 @@
 #include "protocol/triples/punctured_tree.h"
 
 #include <bit>
-#include <cstring>
 
 namespace twinfer::protocol {
 namespace {
@@ -32,7 +31,7 @@ void PuncturedTree::start_as_receiver(uint64_t salt, const TreeNode& pad, uint32
 
 NodePair PuncturedTree::add_sender_level(const NodePair& pads) {
   const NodePair sums = split_leaves();
-  NodePair message = pads;
+  NodePair message = {derive_nodes(pads[0], copy_index_)[0], derive_nodes(pads[1], copy_index_)[0]};
   add_node(sums[1], 1, message[0]);
   add_node(sums[0], 1, message[1]);
   return message;
@@ -42,7 +41,7 @@ void PuncturedTree::add_receiver_level(const TreeNode& pad, uint32_t choice, con
   const auto side_size = static_cast<uint32_t>(leaf_count_);
   const NodePair sums = split_leaves();
   // The own sum of the other side differs from the sender's only in the child of the punctured node.
-  TreeNode difference = pad;
+  TreeNode difference = derive_nodes(pad, copy_index_)[0];
   for (const uint32_t bit : {0U, 1U}) {
     add_node(message[bit], compare_equal(choice, bit), difference);
     add_node(sums[1 - bit], compare_equal(choice, bit), difference);
@@ -55,22 +54,29 @@ void PuncturedTree::add_receiver_level(const TreeNode& pad, uint32_t choice, con
 }
 
 void PuncturedTree::expand_leaf(size_t index, uint64_t byte_offset, MutableBytes output) const {
-  Seed seed;
-  std::memcpy(seed.bytes.data(), &nodes_[index], sizeof(TreeNode));
-  ring::Prg(seed).fill_bytes(std::bit_cast<ring::StreamId>(salt_), byte_offset, output);
+  expand_seed(nodes_[index], byte_offset, output);
+}
+
+void PuncturedTree::expand_seed(const TreeNode& seed, uint64_t byte_offset, MutableBytes output) const {
+  ring::Prg(Seed{std::bit_cast<decltype(Seed::bytes)>(seed)})
+      .fill_bytes(std::bit_cast<ring::StreamId>(salt_), byte_offset, output);
+}
+
+NodePair PuncturedTree::derive_nodes(const TreeNode& seed, uint64_t index) const {
+  std::array<NodePair, 2> nodes{};  // The generator's smallest output.
+  expand_seed(seed, index * sizeof(nodes), {reinterpret_cast<uint8_t*>(nodes.data()), sizeof(nodes)});
+  return nodes[0];
 }
 
 NodePair PuncturedTree::split_leaves() {
   NodePair sums{};
-  std::array<TreeNode, 4> children{};  // The generator's smallest output.
   for (size_t index = 0; index < leaf_count_; ++index) {
-    expand_leaf(index, 0, {reinterpret_cast<uint8_t*>(children.data()), sizeof(children)});
+    const NodePair children = derive_nodes(nodes_[index], 0);
     for (const size_t side : {0, 1}) {
       nodes_[index + side * leaf_count_] = children[side];
       add_node(children[side], 1, sums[side]);
     }
   }
-  explicit_bzero(children.data(), sizeof(children));
   leaf_count_ *= 2;
   return sums;
 }

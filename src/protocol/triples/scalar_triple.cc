@@ -8,7 +8,7 @@
 //   Receiver:  digit * (A - u) + sum((digit - i) r_i), in which the punctured leaf has the factor 0.
 //
 // The receiver lacks r_digit, which hides u. It sends nothing. A unit is a range of blocks. If a vector spans several
-// units, each repeats the messages of its trees.
+// units, each builds its trees again.
 #include <cstring>
 
 #include "protocol/tensor_store.h"
@@ -82,6 +82,7 @@ class ScalarUnit {
   ScalarUnit(const ScalarLayout& layout, ring::Range elements)
       : layout_(layout),
         elements_(elements),
+        tree_(static_cast<uint32_t>(elements.begin / ring::kBlockElementCount)),
         sums_{create_words(), create_words()},
         narrow_scratch_(3 * (std::min(elements.get_size(), layout.vector_size) + 2 * kGeneratorWordCount)),
         wide_scratch_(layout.ring_bits > 32 ? narrow_scratch_.size() : 0) {}

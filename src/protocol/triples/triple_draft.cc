@@ -56,4 +56,21 @@ void TripleDraft::add_to_share(size_t first_block_index, std::span<const uint64_
   store_blocks(kProductShare, first_block_index, sums);
 }
 
+void exchange_product_triples(ByRole<BundleDraft*> drafts, const std::function<void(Bytes)>& observe_message) {
+  for (size_t index = 0; const TripleRecord& record : drafts[0]->get_layout().triples) {
+    for (size_t unit = 0; unit < record.exchange->get_unit_count(); ++unit) {
+      ByRole<Buffer> messages;
+      for (const Role role : kRoles) {
+        messages[role] = Buffer(record.exchange->get_message_bytes(role, unit));
+        drafts[role]->run_triple_round(index, 0, unit, {}, messages[role]);
+        observe_message(messages[role]);
+      }
+      for (const Role role : kRoles) {
+        drafts[role]->run_triple_round(index, 1, unit, messages[get_other_role(role)], {});
+      }
+    }
+    ++index;
+  }
+}
+
 }  // namespace twinfer::protocol

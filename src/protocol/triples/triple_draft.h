@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "protocol/pair_bundle.h"
 #include "ring/checksum_balance.h"
@@ -32,5 +33,8 @@ class TripleDraft final : private TripleStore {
   std::vector<uint8_t> next_round_indexes_;  // By unit.
   std::atomic<size_t> remaining_unit_count_;
 };
+
+// Runs all exchanges of both parties in this process, for a known answer or a test.
+void exchange_product_triples(ByRole<BundleDraft*> drafts, const std::function<void(Bytes)>& observe_message);
 
 }  // namespace twinfer::protocol

@@ -205,15 +205,29 @@ TEST(TripleExchangeTest, ReceiverLacksExactlyTheLeafOfItsChoices) {
       receiver.add_receiver_level(pads[choices >> level & 1], choices >> level & 1, sender.add_sender_level(pads));
     }
     EXPECT_EQ(receiver.get_punctured_index(), choices);
-    std::set<std::array<uint8_t, 64>> distinct_leaves;
+    std::array<std::set<std::array<uint8_t, 64>>, 2> distinct_leaves;
     for (size_t index = 0; index < sender.get_leaf_count(); ++index) {
       std::array<std::array<uint8_t, 64>, 2> leaves{};
       sender.expand_leaf(index, 0, leaves[0]);
       receiver.expand_leaf(index, 0, leaves[1]);
       EXPECT_EQ(leaves[0] == leaves[1], index != choices);
-      distinct_leaves.insert(leaves.begin(), leaves.end());
+      distinct_leaves[0].insert(leaves[0]);
+      distinct_leaves[1].insert(leaves[1]);
     }
-    EXPECT_EQ(distinct_leaves.size(), sender.get_leaf_count() + 1);
+    EXPECT_EQ(
+        std::ranges::count_if(distinct_leaves[0], [&](const auto& leaf) { return distinct_leaves[1].contains(leaf); }),
+        sender.get_leaf_count() - 1);
+  }
+}
+
+TEST(TripleExchangeTest, AnotherCopyOfATreeHasOtherMessages) {
+  const auto exchange = create_scalar_exchange(1, 3 * 4096, 8, 4);
+  ASSERT_GE(exchange->get_unit_count(), 3);
+  const std::vector<uint8_t> message =
+      run_exchange(*exchange, create_random_pads(1), create_random_pads(2)).messages[kRole0];
+  std::set<std::vector<uint8_t>> pieces;
+  for (auto begin = message.begin(); message.end() - begin >= 16; ++begin) {
+    ASSERT_TRUE(pieces.emplace(begin, begin + 16).second);
   }
 }
 

@@ -1,0 +1,24 @@
+# Each of these leaves every Product exact.
+
+# One guess of a seed must not serve several trees, of one bundle or of several.
+set(scalar_triple protocol/triples/scalar_triple.cc)
+add_test_mutant(salt_without_tree protocol AGuessedSeedGivesNoMask ${scalar_triple} "salt + first_ot_index" "salt")
+add_test_mutant(salt_without_bundle protocol AGuessedSeedGivesNoMask ${scalar_triple} "salt + first_ot_index" "first_ot_index")
+
+# No message repeats, and the pad that a receiver lacks is independent of its own.
+add_test_mutant(repeated_tree_message protocol AnotherCopyOfATreeHasOtherMessages protocol/triples/punctured_tree.cc
+                "index * sizeof(nodes)" "0")
+add_test_mutant(one_pad_per_choice protocol ReceiverSeesUniformBits protocol/triples/plain_ots.cc
+                "pad_index * pad_bits + first_bit" "first_bit")
+
+# An exchange runs once, on OTs that it erases.
+add_test_mutant(repeated_triple_round protocol NoTripleRoundRunsTwice protocol/triples/triple_draft.cc
+                "std::exchange(next_round_indexes_[unit_index], round_index + 1) == round_index" "true")
+
+# Each factor of each scan has its own mask.
+set(product_triple protocol/steps/product_triple.cc)
+add_test_mutant(one_mask_for_both_factors pipeline FactorsLeaveOnlyUnderFreshMasks ${product_triple} "? 0U : 1U" "? 0U : 0U")
+add_test_mutant(one_mask_for_all_products pipeline FactorsLeaveOnlyUnderFreshMasks ${product_triple}
+                "builder.allocate_gate_index()" "UINT32_MAX")
+add_test_mutant(unmasked_factor_padding pipeline FactorsLeaveOnlyUnderFreshMasks protocol/steps/product_step.cc
+                "padding_count > 0" "false")
