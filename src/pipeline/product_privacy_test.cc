@@ -29,7 +29,8 @@ model::CompiledModel build_constant_products() {
 class ProductPrivacyTest : public ::testing::TestWithParam<protocol::Mode> {};
 
 TEST_P(ProductPrivacyTest, FactorsLeaveOnlyUnderFreshMasks) {
-  EnginePair pair(build_constant_products(), {.mode = GetParam()});
+  const model::CompiledModel model = build_constant_products();
+  EnginePair pair(model, {.mode = GetParam()});
   const WeightMask mask = pair.announce_weight_mask();
   pair.open_weight_mask(mask);
   ASSERT_TRUE(pair.run_until_idle());
