@@ -13,7 +13,7 @@ from small_models import compile_linear_model, write_scans
 
 RESULT_KEYS = ("logits_fixed_point", "is_out_of_range", "clamped_activation_count")
 MODEL_CASES = [("tiny", 0), ("residual", 0), *(("random", seed) for seed in range(60))]
-MODEL_CASES += [("random_operations", seed) for seed in range(20)]
+MODEL_CASES += [("products", 0)]
 
 
 class ParameterReader:

@@ -14,7 +14,8 @@ from PIL import Image
 
 IMAGE_SIZE = 32
 SESSION_TIMEOUT_S = 5
-FAULTS = [("kill", 0), ("activation", 0), ("short_pause", 1), ("old_disk", 1)]
+# The activation is last, since the old disk lacks its share and no other pair has a copy.
+FAULTS = [("kill", 0), ("short_pause", 1), ("old_disk", 1), ("activation", 0)]
 
 
 @pytest.mark.parametrize("dealer_count", [0, 2])
