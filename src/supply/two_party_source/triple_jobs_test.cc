@@ -338,8 +338,8 @@ void expect_unaffected_messages(const model::CompiledModel& model, const lattice
   }
 }
 
-model::CompiledModel build_pointwise_model(uint32_t side_length = 128) {
-  model::testing::ModelBuilder builder(1, {side_length, side_length, 1});
+model::CompiledModel build_pointwise_model(uint32_t channel_count = 1) {
+  model::testing::ModelBuilder builder(1, {128, 128, channel_count});
   const model::TensorIndex output = builder.add_convolution(0, 1, {});
   return std::move(builder).build_model("pointwise", {output});
 }
@@ -353,7 +353,7 @@ TEST(TripleJobsTest, ACraftedDigestChangesNoLatticeMessageOfItsReceiver) {
 
 // A partner that sends last chooses the sums of both messages, and so the victim's guard bits.
 TEST(TripleJobsTest, CraftedShortFractionsChangeNoLatticeMessageOfTheirReceiver) {
-  expect_unaffected_messages(declare_norms(build_pointwise_model(256)), lattice::Transcript(25'600));
+  expect_unaffected_messages(declare_norms(build_pointwise_model(3)), lattice::Transcript(25'600));
 }
 
 TEST(TripleJobsTest, AnOversizedProgramGetsAnError) {
