@@ -353,7 +353,7 @@ TEST(TripleJobsTest, ACraftedDigestChangesNoLatticeMessageOfItsReceiver) {
 
 // A partner that sends last chooses the sums of both messages, and so the victim's guard bits.
 TEST(TripleJobsTest, CraftedShortFractionsChangeNoLatticeMessageOfTheirReceiver) {
-  expect_unaffected_messages(declare_norms(build_pointwise_model(3)), lattice::Transcript(25'600));
+  expect_unaffected_messages(declare_norms(build_pointwise_model(12)), lattice::Transcript(25'600));
 }
 
 TEST(TripleJobsTest, AnOversizedProgramGetsAnError) {
