@@ -127,6 +127,13 @@ CostWeights CostModel::get_weights(model::TensorIndex node_index, size_t element
   return weights;
 }
 
+CostWeights adapt_to_ot_gates(const CostWeights& weights, Mode mode) {
+  if (mode == Mode::kPair) {
+    return weights;
+  }
+  return {.ot = 0, .flight = weights.flight / 2 * kOnlineBitCost / (kOnlineBitCost + weights.dealer_bit)};
+}
+
 const WidthCosts& get_width_costs() {
   static const WidthCosts kCosts = [] {
     const auto compute_slope = [](const RequantizeWidths& narrow, const RequantizeWidths& wide) {

@@ -23,6 +23,10 @@ class CostModel {
   std::vector<uint64_t> flight_costs_;  // Each node's part of the cost of one flight; 0 beside the critical path.
 };
 
+// The weights of `mode` for an OtGate. A dealer's OT costs only a dealer bit for each correction, and the two sides
+// still alternate.
+CostWeights adapt_to_ot_gates(const CostWeights& weights, Mode mode);
+
 // The cost of one more bit of width per element, in online bits, for a pair without dealers on the default link. A
 // compiled model serves every link and both modes, whose ratios are similar.
 struct WidthCosts {

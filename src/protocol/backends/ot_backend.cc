@@ -5,30 +5,27 @@
 namespace twinfer::protocol {
 namespace {
 
-GuardBit classify_guard_bit(const Accumulator& input) {
-  return input.products ? GuardBit::kPresent : GuardBit::kAbsent;
-}
-
 class OtBackend final : public GateBackend {
  public:
   Expression apply_requantize(PlanBuilder& builder, const RequantizeWidths& widths,
                               const Accumulator& input) const override {
     return apply_gate(builder, "requantize",
-                      create_ot_requantize_gate(widths, classify_guard_bit(input), builder.get_weights(input.value)),
+                      create_ot_requantize_gate(widths, input.get_guard_bit(), adapt_to_ot_gates(builder.get_weights(input.value), builder.get_mode())),
                       {input.value}, input.products);
   }
 
   Expression apply_truncate(PlanBuilder& builder, const TruncateWidths& widths,
                             const Accumulator& input) const override {
     return apply_gate(builder, "truncate",
-                      create_ot_truncate_gate(widths, classify_guard_bit(input), builder.get_weights(input.value)),
+                      create_ot_truncate_gate(widths, input.get_guard_bit(), adapt_to_ot_gates(builder.get_weights(input.value), builder.get_mode())),
                       {input.value}, input.products);
   }
 
   Expression apply_rectify(PlanBuilder& builder, unsigned input_bits, unsigned output_bits, const Expression& input,
                            const CostWeights& weights) const override {
     TWINFER_CHECK(output_bits <= input_bits);  // apply_widening_rectify() serves a wider output.
-    return apply_gate(builder, "max", create_ot_rectify_gate(input_bits, weights), {input});
+    return apply_gate(builder, "max",
+                      create_ot_rectify_gate(input_bits, adapt_to_ot_gates(weights, builder.get_mode())), {input});
   }
 
   Expression apply_extend(PlanBuilder& builder, unsigned input_bits, unsigned output_bits,
@@ -38,17 +35,18 @@ class OtBackend final : public GateBackend {
 
   Expression apply_reduce(PlanBuilder& builder, unsigned value_bits, unsigned output_bits,
                           const Expression& input) const override {
-    return apply_gate(builder, "reduce", create_ot_reduce_gate(value_bits, output_bits, builder.get_weights(input)),
+    return apply_gate(builder, "reduce", create_ot_reduce_gate(value_bits, output_bits, adapt_to_ot_gates(builder.get_weights(input), builder.get_mode())),
                       {input});
   }
 
   std::optional<Expression> apply_widening_rectify(PlanBuilder& builder, const NarrowRing& ring, unsigned output_bits,
                                                    const Expression& difference, const Expression& addend,
                                                    const CostWeights& weights) const override {
-    return add_constant(
-        apply_gate(builder, "max", create_ot_widening_rectify_gate(ring.bit_count, output_bits, weights),
-                   {difference, add_constant(addend, -ring.minimum)}),
-        ring.minimum);
+    return add_constant(apply_gate(builder, "max",
+                                   create_ot_widening_rectify_gate(ring.bit_count, output_bits,
+                                                                   adapt_to_ot_gates(weights, builder.get_mode())),
+                                   {difference, add_constant(addend, -ring.minimum)}),
+                        ring.minimum);
   }
 
   bool is_three_way_cheaper(unsigned /*ring_bits*/, const CostWeights& /*weights*/) const override { return false; }

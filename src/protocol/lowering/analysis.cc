@@ -30,7 +30,8 @@ std::vector<std::optional<model::TensorIndex>> find_consuming_gates(const model:
       if (consumer_counts[node.inputs[index]] != 1) {
         continue;
       }
-      if (std::holds_alternative<model::Requantize>(node.operation)) {
+      if (std::holds_alternative<model::Requantize>(node.operation) ||
+          std::holds_alternative<model::Spline>(node.operation)) {
         gates[node.inputs[index]] = node_index;
       } else if (sum != nullptr && sum->multipliers[index] == 1) {
         gates[node.inputs[index]] = gates[node_index];

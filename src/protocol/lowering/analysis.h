@@ -19,7 +19,7 @@ struct ProgramAnalysis {
   std::vector<TensorWidths> widths;
   // Whether the node is a Requantize that only truncates, because the MaxPool that consumes it clamps.
   std::vector<bool> is_clamp_deferred;
-  // The Requantize that is the node's only use, directly or with multiplier 1 in sums.
+  // The Requantize or Spline that is the node's only use, directly or with multiplier 1 in sums.
   std::vector<std::optional<model::TensorIndex>> consuming_gates;
 };
 

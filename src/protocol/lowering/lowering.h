@@ -25,6 +25,8 @@ struct LoweringContext {
   Expression& get_input(size_t input_index = 0) { return values[get_node().inputs[input_index]]; }
   // Replaces the input by a stored tensor, for later consumers too.
   void store_input(size_t input_index);
+  // The input of a gate that shifts, with the convolutions whose C it adds.
+  Accumulator take_accumulator();
   // Opens each tensor once. A concatenation is opened through its parts, which other concatenations may share.
   const OpenedInput& open_tensor(model::TensorIndex tensor);
 };

@@ -33,9 +33,7 @@ class RequantizeLowering final : public OperationLowering<model::Requantize> {
 
   Expression lower_node(const model::Requantize& requantize, LoweringContext& context) const override {
     PlanBuilder& builder = context.builder;
-    const auto products = context.deferred_products.extract(context.node_index);
-    Accumulator input{context.get_input(),
-                      products ? std::optional(builder.add_product_sum(products.mapped())) : std::nullopt};
+    Accumulator input = context.take_accumulator();
     if (!context.analysis.is_clamp_deferred[context.node_index]) {
       return lower_requantize(requantize, std::move(input), context);
     }

@@ -1,5 +1,6 @@
 #include "protocol/ot_gates/carries.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace twinfer::protocol {
@@ -9,6 +10,7 @@ namespace {
 constexpr size_t kMaxHalvedDigitBits = 3;
 // From this width on, a lowest digit takes fewer bits as two digits that its own formula joins.
 constexpr size_t kMinSplitDigitBits = 4;
+constexpr size_t kZeroTestGroupSize = 5;
 
 // The carry out of the sum of the sides' halves of `bits`. Side `rounding_side` rounds its half up, and the other down.
 OffsetForm add_half_digit(Formula& formula, std::span<const Bit> bits, Side rounding_side) {
@@ -51,6 +53,23 @@ Form join_links(Formula& formula, std::span<const Link> links, std::vector<Form>
 }  // namespace
 
 unsigned count_bits(const CarryDigits& digits) { return std::reduce(digits.begin(), digits.end()); }
+
+CarryDigits split_into_digits(unsigned bit_count, unsigned max_width) {
+  CarryDigits digits;
+  for (unsigned count = ring::divide_rounding_up(bit_count, max_width); count > 0; --count) {
+    digits.push_back(ring::divide_rounding_up(bit_count, count));
+    bit_count -= digits.back();
+  }
+  return digits;
+}
+
+std::vector<Bit> slice_input(OtGateBuilder& builder, GuardBit guard_bit) {
+  std::vector<Bit> bits = slice_word(builder.get_input());
+  if (guard_bit == GuardBit::kPresent) {
+    bits.insert(bits.begin(), extract_plane(builder.get_input(1), 0));
+  }
+  return bits;
+}
 
 Bit share_form(Formula& formula, const OffsetForm& bit) { return formula.share_form(bit.form) ^ bit.offset; }
 
@@ -139,6 +158,20 @@ OffsetForm join_digit_forms(Formula& formula, const std::vector<DigitForms>& dig
     carry = digit.carry.form ^ (propagate & digit.propagating_carry) ^ formula.multiply_forms(propagate, carry);
   }
   return {carry, formula.get_builder().get_constant_bit(false)};
+}
+
+// For these two sums only, the sides' bits differ at a position exactly if either side has a 1 at the position below.
+std::vector<Form> build_zero_tests(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs) {
+  std::vector<Form> conditions;
+  for (size_t index = 1; index < inputs.size(); ++index) {
+    conditions.push_back(inputs[index] ^ ((inputs[index - 1] ^ Form::create_one()) & ~bits[index - 1]));
+  }
+  std::vector<Form> tests;
+  for (size_t begin = 0; begin < conditions.size(); begin += kZeroTestGroupSize) {
+    tests.push_back(formula.multiply_forms(
+        std::span(conditions).subspan(begin, std::min(kZeroTestGroupSize, conditions.size() - begin))));
+  }
+  return tests;
 }
 
 }  // namespace twinfer::protocol

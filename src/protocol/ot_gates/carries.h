@@ -23,6 +23,11 @@ enum class CarryLevels {
 };
 
 unsigned count_bits(const CarryDigits& digits);
+// The fewest digits of at most `max_width` bits. Their widths differ by at most one, and the wider ones are lower.
+CarryDigits split_into_digits(unsigned bit_count, unsigned max_width);
+
+// The bits of this side's share, lowest first, after the guard bit if there is one.
+std::vector<Bit> slice_input(OtGateBuilder& builder, GuardBit guard_bit);
 
 // An XOR-shared bit: the share of `form`, XOR `offset`.
 struct OffsetForm {
@@ -69,5 +74,8 @@ struct JoinedDigits {
 JoinedDigits join_digits(Formula& formula, std::span<const Digit> digits);
 // The same for digits of `formula` itself, none of which is halved.
 OffsetForm join_digit_forms(Formula& formula, const std::vector<DigitForms>& digits);
+
+// Forms that are all 1 exactly if the sum of the sides' `bits` is -1 or 0, modulo 2^bits.size().
+std::vector<Form> build_zero_tests(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs);
 
 }  // namespace twinfer::protocol

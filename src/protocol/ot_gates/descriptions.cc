@@ -7,32 +7,6 @@
 namespace twinfer::protocol {
 namespace {
 
-constexpr size_t kZeroTestGroupSize = 5;
-
-// Forms that are all 1 exactly if the sum of the sides' `bits` is -1 or 0, modulo 2^bits.size(). For these two sums
-// only, the sides' bits differ at a position exactly if either side has a 1 at the position below.
-std::vector<Form> build_zero_tests(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs) {
-  std::vector<Form> conditions;
-  for (size_t index = 1; index < inputs.size(); ++index) {
-    conditions.push_back(inputs[index] ^ ((inputs[index - 1] ^ Form::create_one()) & ~bits[index - 1]));
-  }
-  std::vector<Form> tests;
-  for (size_t begin = 0; begin < conditions.size(); begin += kZeroTestGroupSize) {
-    tests.push_back(formula.multiply_forms(
-        std::span(conditions).subspan(begin, std::min(kZeroTestGroupSize, conditions.size() - begin))));
-  }
-  return tests;
-}
-
-// The bits of this side's share, lowest first, after the guard bit if there is one.
-std::vector<Bit> slice_input(OtGateBuilder& builder, GuardBit guard_bit) {
-  std::vector<Bit> bits = slice_word(builder.get_input());
-  if (guard_bit == GuardBit::kPresent) {
-    bits.insert(bits.begin(), extract_plane(builder.get_input(1), 0));
-  }
-  return bits;
-}
-
 // The carry of the lowest bits, in the formula of its last level.
 struct Carry {
   Formula formula;
@@ -57,12 +31,6 @@ Commitment commit_carry(OtGateBuilder& builder, const CarryDigits& digits, Carry
   auto [formula, form] = build_carry(builder, slice_input(builder, guard_bit), digits, levels);
   const Bit carry = share_form(formula, form);
   return builder.commit_bit(builder.start_level(), carry);
-}
-
-// Additive shares modulo 2^bit_count of an XOR-shared bit.
-Word convert_to_ring(OtGateBuilder& builder, const Commitment& commitment, unsigned bit_count) {
-  const Word share = convert_to_word(commitment.bit);
-  return share - (builder.multiply_word(commitment, share, std::max(bit_count - 1, 1U)) << 1);
 }
 
 // What a requantize gate selects by, in the formula of its last level.

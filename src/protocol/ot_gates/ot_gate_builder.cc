@@ -244,6 +244,19 @@ Correction OtGateBuilder::send_correction(std::span<const OtIndex> ot_indexes, s
   return correction;
 }
 
+Correction OtGateBuilder::send_bit_correction(OtIndex ot_index, Bit factor) {
+  Correction correction{.receiver = get_receiver(ot_index), .choice = get_choice(ot_index)};
+  std::ranges::transform(draw_pads(ot_index, 1, false), correction.bit_pads.begin(), [&](const Operand& pad) {
+    if (side_ != correction.receiver) {
+      mask_edges_.emplace_back(pad.node_index, factor.operand.node_index);
+    }
+    return Bit{&circuit_, pad};
+  });
+  correction.bit_message_index = send_message(
+      1 - correction.receiver, (factor ^ correction.bit_pads[0] ^ correction.bit_pads[1]).operand, 1, false);
+  return correction;
+}
+
 Bit OtGateBuilder::share_bit_product(const Correction& correction, Bit opening) {
   TWINFER_CHECK(correction.bit_message_index.has_value());
   const Bit bit{&circuit_, read_message(*correction.bit_message_index)};

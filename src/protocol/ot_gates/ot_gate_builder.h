@@ -63,6 +63,8 @@ class OtGateBuilder {
   // Shares of 1.
   Bit share_one_bit() { return get_constant_bit(side_ == 0); }
   Word share_one_word() { return get_constant_word(side_ == 0 ? 1 : 0); }
+  // Shares of a bit that only `owner` knows.
+  Bit share_own_bit(Side owner, Bit bit) { return bit & get_constant_bit(side_ == owner); }
 
   // In a level, the early side commits its bits and the late side replies. The late side then has its output shares, so
   // it is early in the next level and commits in the same flight. Returns the early side.
@@ -92,6 +94,8 @@ class OtGateBuilder {
   // pads of the other OTs are discarded.
   Correction send_correction(std::span<const OtIndex> ot_indexes, std::span<const OtIndex> selectors, Word factor,
                              unsigned bit_count, std::optional<Bit> bit_factor = {});
+  // Sends only such a bit, under one bit of the pads.
+  Correction send_bit_correction(OtIndex ot_index, Bit factor);
   // This side's share of the product if the OT's opening is `opening`. The receiver waits for the correction.
   Word share_product(const Correction& correction, Bit opening);
   // The same as an XOR share, for the correction's `bit_factor`.

@@ -1,6 +1,13 @@
 #include "protocol/ot_gates/selection.h"
 
+#include <algorithm>
+
 namespace twinfer::protocol {
+
+Word convert_to_ring(OtGateBuilder& builder, const Commitment& commitment, unsigned bit_count) {
+  const Word share = convert_to_word(commitment.bit);
+  return share - (builder.multiply_word(commitment, share, std::max(bit_count - 1, 1U)) << 1);
+}
 
 Word extend_candidates(OtGateBuilder& builder, Side receiver, const std::vector<Word>& candidates,
                        std::span<const OtIndex> selectors, unsigned input_bits, unsigned output_bits) {

@@ -12,6 +12,9 @@
 
 namespace twinfer::protocol {
 
+// Additive shares modulo 2^bit_count of an XOR-shared bit.
+Word convert_to_ring(OtGateBuilder& builder, const Commitment& commitment, unsigned bit_count);
+
 // Shares of x modulo 2^output_bits from shares modulo 2^input_bits, for -1 <= x < 2^(input_bits - 1). The sum of such
 // shares wraps exactly if either top bit is set. Arbitrary shares give -2^(input_bits - 1) to 2^input_bits - 2.
 // The share is the candidate that the openings of `selectors` index. `receiver` commits before it reads them.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/gates/gate.h"
+#include "protocol/ot_gates/ot_gate.h"
 #include "protocol/steps/plan_builder.h"
 
 namespace twinfer::protocol {
@@ -10,6 +11,8 @@ namespace twinfer::protocol {
 struct Accumulator {
   Expression value;
   std::optional<ProductRecord> products;
+
+  GuardBit get_guard_bit() const { return products ? GuardBit::kPresent : GuardBit::kAbsent; }
 };
 
 // Values in [minimum, minimum + 2^(bit_count - 1)), which are shared modulo 2^bit_count.

@@ -61,7 +61,8 @@ class ViewCheck {
 
   bool has_full_rank(uint64_t seed) const {
     std::mt19937_64 generator(~seed);
-    const std::vector<BitRow> view = record_view(512, seed, [&](size_t, size_t) { return generator() % 2 == 1; });
+    const std::vector<BitRow> view = record_view(std::max<size_t>(512, hidden_bit_count_ + 64), seed,
+                                                 [&](size_t, size_t) { return generator() % 2 == 1; });
     return compute_binary_rank(view) == view.size();
   }
 

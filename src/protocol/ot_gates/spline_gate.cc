@@ -1,0 +1,315 @@
+#include "protocol/ot_gates/spline_gate.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "model/spline.h"
+#include "protocol/ot_gates/selection.h"
+
+namespace twinfer::protocol {
+namespace {
+
+unsigned count_trailing_zeros(int64_t value) { return std::countr_zero(static_cast<uint64_t>(value)); }
+
+// A sum of XOR-shared bits times shared words or constants, modulo 2^ring_bits, in one level. For the sides' shares,
+// bit * word is the sum over both sides of own_bit * own_word + other_bit * (1 - 2 * own_bit) * own_word.
+class ProductSum {
+ public:
+  ProductSum(OtGateBuilder& builder, Side early_side, unsigned ring_bits)
+      : builder_(builder), early_side_(early_side), ring_bits_(ring_bits), sum_(builder.get_constant_word(0)) {}
+
+  // These send the early side's messages, so they precede the level's first compute_sum(). `factor` is not 0.
+  void add_constant(Bit bit, int64_t factor) {
+    if (count_trailing_zeros(factor) < ring_bits_) {
+      terms_.push_back({builder_.commit_bit(early_side_, bit), factor});
+    }
+  }
+
+  void add_product(Bit bit, Word word, int64_t factor) {
+    if (count_trailing_zeros(factor) >= ring_bits_) {
+      return;
+    }
+    Term& term = terms_.emplace_back(Term{builder_.commit_bit(early_side_, bit), factor});
+    term.late_ot = builder_.start_ot(1 - early_side_);
+    term.signed_word = select_word(bit, -word, word);
+    term.correction = builder_.send_correction(*term.late_ot, term.signed_word, count_term_bits(term));
+    sum_ = sum_ + multiply_by_constant(bit * word, factor);
+  }
+
+  Word compute_sum() {
+    for (const Term& term : terms_) {
+      Word share;
+      if (term.late_ot) {
+        share = builder_.multiply_word(term.commitment, term.signed_word, count_term_bits(term));
+        builder_.open_choice(*term.late_ot, term.commitment.bit);
+        share = share + builder_.share_product(term.correction, builder_.read_opening(*term.late_ot));
+      } else {
+        share = convert_to_ring(builder_, term.commitment, count_term_bits(term));
+      }
+      sum_ = sum_ + multiply_by_constant(share, term.factor);
+    }
+    return sum_;
+  }
+
+ private:
+  struct Term {
+    Commitment commitment;
+    int64_t factor = 1;
+    // Only of a product with a word.
+    std::optional<OtIndex> late_ot;
+    Word signed_word;
+    Correction correction;
+  };
+
+  unsigned count_term_bits(const Term& term) const { return ring_bits_ - count_trailing_zeros(term.factor); }
+
+  OtGateBuilder& builder_;
+  Side early_side_;
+  unsigned ring_bits_;
+  Word sum_;
+  std::vector<Term> terms_;
+};
+
+// Shares modulo 2^ring_bits of a value from `minimum` to minimum + 2^(ring_bits - 1).
+struct NarrowSum {
+  Word share;
+  unsigned ring_bits = 0;
+  int64_t minimum = 0;
+};
+
+// The total modulo 2^output_bits. Takes a level if a ring is narrower. See extend_candidates().
+Word extend_sums(OtGateBuilder& builder, std::span<const NarrowSum> sums, unsigned output_bits) {
+  const Side early_side = builder.start_level();
+  Word total = builder.get_constant_word(0);
+  std::vector<std::pair<Commitment, unsigned>> top_bits;
+  for (const NarrowSum& sum : sums) {
+    if (sum.ring_bits < output_bits) {
+      const Word offset = multiply_by_constant(builder.share_one_word(), sum.minimum + 1);
+      const Word share = extract_bits(sum.share - offset, 0, sum.ring_bits);
+      top_bits.emplace_back(builder.commit_bit(early_side, extract_plane(share, sum.ring_bits - 1)), sum.ring_bits);
+      total = total + share + offset;
+    } else {
+      total = total + sum.share;
+    }
+  }
+  for (const auto& [commitment, ring_bits] : top_bits) {
+    const Word top_bit = convert_to_word(commitment.bit);
+    total = total - ((top_bit - builder.multiply_word(commitment, top_bit, output_bits - ring_bits)) << ring_bits);
+  }
+  return total;
+}
+
+}  // namespace
+
+unsigned SplineGateDescription::Range::count_ring_bits() const {
+  return std::bit_width(static_cast<uint64_t>(std::max<int64_t>(maximum - minimum, 1) - 1)) + 1;
+}
+
+SplineGateDescription::SplineGateDescription(const model::Spline& spline, unsigned output_bits, GuardBit guard_bit)
+    : spline_(spline), output_bits_(output_bits), guard_bit_(guard_bit), first_fraction_bit_(spline.fraction_bits) {
+  append_columns(spline.intercepts, true, intercept_weights_);
+  if (spline.fraction_bits > 0) {
+    append_columns(spline.slopes, false, slope_weights_);
+  }
+  for (size_t segment = 0; segment < spline.slopes.size(); ++segment) {
+    Range range{spline.intercepts[segment], spline.intercepts[segment]};
+    for (unsigned bit = 0; bit < spline.fraction_bits; ++bit) {
+      const int64_t term = model::multiply_slope(spline.slopes[segment], int64_t{1} << bit, spline.fraction_bits);
+      (term < 0 ? range.minimum : range.maximum) += term;
+    }
+    table_range_.include_value(range.minimum);
+    table_range_.include_value(range.maximum);
+  }
+  for (const int64_t weight : slope_weights_) {
+    const unsigned used_bits = count_trailing_zeros(weight) + (weight > 0 ? 1 : 0);
+    first_fraction_bit_ =
+        std::min(first_fraction_bit_, spline.fraction_bits - std::min(spline.fraction_bits, used_bits));
+  }
+  (spline.is_rectifier ? linear_range_ : table_range_).include_value(spline.limit);
+  linear_range_.include_value(spline.get_first_input() + (int64_t{1} << spline.range_bits) - 1);
+
+  const unsigned window_bits = spline.get_table_bits() + (spline.is_rectifier ? 1 : 0);
+  fields_ = {count_guard_bits(guard_bit) + spline.shift, window_bits, spline.range_bits - window_bits,
+             spline.input_bits - 1 - spline.shift - spline.range_bits, std::max(first_fraction_bit_, 1U) - 1};
+}
+
+// With `keeps_lowest` there is a column, so that each level sends something.
+void SplineGateDescription::append_columns(std::span<const int32_t> entries, bool keeps_lowest,
+                                           std::vector<int64_t>& weights) {
+  unsigned sign_bit = 0;
+  for (const int32_t entry : entries) {
+    sign_bit = std::max<unsigned>(sign_bit, std::bit_width(static_cast<uint32_t>(entry < 0 ? ~entry : entry)));
+  }
+  for (unsigned bit = 0; bit <= sign_bit; ++bit) {
+    TableColumn column;
+    for (const int32_t entry : entries) {
+      column.push_back((entry >> bit & 1) != 0);
+    }
+    if ((keeps_lowest && bit == 0) || std::find(column.begin(), column.end(), true) != column.end()) {
+      columns_.push_back(std::move(column));
+      weights.push_back(bit < sign_bit ? int64_t{1} << bit : -(int64_t{1} << bit));
+    }
+  }
+}
+
+// One run of the description.
+class SplineGateDescription::Evaluation {
+ public:
+  Evaluation(const SplineGateDescription& gate, OtGateBuilder& builder, const SplineForm& form)
+      : gate_(gate),
+        spline_(gate.spline_),
+        builder_(builder),
+        form_(form),
+        table_ring_bits_(select_ring_bits(gate.table_range_)),
+        linear_ring_bits_(select_ring_bits(gate.linear_range_)) {}
+
+  Word compute_result() {
+    const WindowBits window(builder_, slice_input(builder_, gate_.guard_bit_), gate_.fields_, form_.digits,
+                            needs_position());
+    const std::vector<Bit> row = look_up_row(window);
+
+    const Side early_side = builder_.start_level();
+    ProductSum table(builder_, early_side, table_ring_bits_);
+    ProductSum linear(builder_, early_side, linear_ring_bits_);
+    add_table_terms(row, table);
+    if (spline_.limit != 0) {
+      (spline_.is_rectifier ? linear : table).add_constant(is_above_, spline_.limit);
+    }
+    if (spline_.is_rectifier) {
+      linear.add_product(is_linear_, quotient_, 1);
+    }
+    std::vector<NarrowSum> sums{{table.compute_sum(), table_ring_bits_, gate_.table_range_.minimum}};
+    if (spline_.is_rectifier) {
+      sums.push_back({linear.compute_sum(), linear_ring_bits_, gate_.linear_range_.minimum});
+    }
+    return extend_sums(builder_, sums, gate_.output_bits_);
+  }
+
+ private:
+  unsigned select_ring_bits(const Range& range) const {
+    return form_.has_extension ? std::min(range.count_ring_bits(), gate_.output_bits_) : gate_.output_bits_;
+  }
+
+  bool has_range_bit() const { return spline_.checks_lower || spline_.checks_upper; }
+  bool needs_position() const { return spline_.is_rectifier || spline_.limit != 0 || has_range_bit(); }
+
+  // The commitments for t as a word, which matters only where it is not negative.
+  struct QuotientCommitments {
+    Commitment low_carry;
+    std::optional<Commitment> top_bit;  // If the ring is wider than the quotient's.
+  };
+
+  QuotientCommitments commit_quotient(Side early_side, const WindowBits& window) {
+    QuotientCommitments commitments{builder_.commit_bit(early_side, window.get_carry(0))};
+    if (linear_ring_bits_ > spline_.input_bits - spline_.shift) {
+      commitments.top_bit =
+          builder_.commit_bit(early_side, extract_plane(builder_.get_input(), spline_.input_bits - 1));
+    }
+    return commitments;
+  }
+
+  Word share_quotient(const QuotientCommitments& commitments) {
+    const unsigned quotient_bits = spline_.input_bits - spline_.shift;
+    Word quotient = extract_bits(builder_.get_input(), spline_.shift, quotient_bits) +
+                    multiply_by_constant(builder_.share_one_word(), spline_.get_first_input());
+    quotient = quotient + convert_to_ring(builder_, commitments.low_carry, linear_ring_bits_);
+    if (!commitments.top_bit) {
+      return quotient;
+    }
+    // The shares of a u that is not negative wrap exactly if either top bit is set.
+    const Word top_bit = convert_to_word(commitments.top_bit->bit);
+    return quotient -
+           ((top_bit - builder_.multiply_word(*commitments.top_bit, top_bit, linear_ring_bits_ - quotient_bits))
+            << quotient_bits);
+  }
+
+  // Also sets the members below.
+  std::vector<Bit> look_up_row(const WindowBits& window) {
+    const Bit one = builder_.share_one_bit();
+    const Bit is_mirrored =
+        spline_.is_rectifier ? window.get_bit(spline_.get_table_bits()) ^ one : builder_.get_constant_bit(false);
+    Formula formula(builder_);
+    const Side early_side = formula.get_early_side();
+    std::vector<Commitment> fraction;
+    for (unsigned index = gate_.first_fraction_bit_; index < spline_.fraction_bits; ++index) {
+      fraction.push_back(builder_.commit_bit(early_side, window.get_bit(index) ^ is_mirrored));
+    }
+    std::vector<Bit> segment;
+    for (unsigned index = spline_.fraction_bits; index < spline_.get_table_bits(); ++index) {
+      segment.push_back(window.get_bit(index) ^ is_mirrored);
+    }
+    TableLookup lookup(builder_, early_side, segment, window.is_in_window(), form_.block_bits);
+    const auto position = needs_position() ? std::optional(window.build_position(formula)) : std::nullopt;
+    Form is_in_lower_half;
+    std::optional<QuotientCommitments> quotient;
+    if (spline_.is_rectifier) {
+      is_in_lower_half = formula.multiply_forms(formula.add_inputs(std::array{window.is_in_window(), is_mirrored}));
+      quotient = commit_quotient(early_side, window);
+    }
+
+    lookup.look_up_blocks(gate_.columns_);
+    for (const Commitment& commitment : fraction) {
+      fraction_bits_.push_back(convert_to_ring(builder_, commitment, table_ring_bits_));
+    }
+    if (position) {
+      const Bit is_in_range = share_form(formula, position->is_in_range);
+      const Bit is_below = share_form(formula, position->is_negative);
+      is_above_ = one ^ is_below ^ is_in_range;
+      is_linear_ = is_in_range ^ formula.share_form(is_in_lower_half);
+      if (has_range_bit()) {
+        builder_.set_range_bit((is_below & builder_.get_constant_bit(spline_.checks_lower)) ^
+                               (is_above_ & builder_.get_constant_bit(spline_.checks_upper)));
+      }
+    }
+    if (quotient) {
+      quotient_ = share_quotient(*quotient);
+    }
+    return lookup.select_block();
+  }
+
+  // See model::multiply_slope(). A slope's bit k multiplies the fraction's highest k bits, and rounds with the next.
+  // The sign bit stands for all higher bits, whose rounded terms add up to a floored one.
+  void add_table_terms(std::span<const Bit> row, ProductSum& table) {
+    for (size_t index = 0; index < gate_.intercept_weights_.size(); ++index) {
+      table.add_constant(row[index], gate_.intercept_weights_[index]);
+    }
+    std::vector<Word> highest_bits{builder_.get_constant_word(0)};  // By their number.
+    for (size_t index = fraction_bits_.size(); index-- > 0;) {
+      highest_bits.push_back(highest_bits.size() == 1 ? fraction_bits_[index]
+                                                      : (highest_bits.back() << 1) + fraction_bits_[index]);
+    }
+    for (size_t index = gate_.intercept_weights_.size(); const int64_t weight : gate_.slope_weights_) {
+      const Bit bit = row[index++];
+      const unsigned exponent = count_trailing_zeros(weight);
+      if (exponent >= spline_.fraction_bits) {
+        table.add_product(bit, highest_bits.back(), weight >> spline_.fraction_bits);
+      } else if (weight > 0) {
+        table.add_product(bit, highest_bits[exponent + 1] - highest_bits[exponent], 1);
+      } else if (exponent > 0) {
+        table.add_product(bit, highest_bits[exponent], -1);
+      }
+    }
+  }
+
+  const SplineGateDescription& gate_;
+  const model::Spline& spline_;
+  OtGateBuilder& builder_;
+  const SplineForm& form_;
+  unsigned table_ring_bits_;
+  unsigned linear_ring_bits_;
+  std::vector<Word> fraction_bits_;  // From first_fraction_bit_ on.
+  Bit is_above_;
+  Bit is_linear_;  // Whether t is in the range and not negative.
+  Word quotient_;
+};
+
+Word SplineGateDescription::describe_gate(OtGateBuilder& builder, const SplineForm& form) const {
+  return Evaluation(*this, builder, form).compute_result();
+}
+
+std::shared_ptr<const OtGate> SplineGateDescription::build_gate(const SplineForm& form) const {
+  return build_ot_gate([&](OtGateBuilder& builder) { return describe_gate(builder, form); }, get_input_count(),
+                       {spline_.input_bits, output_bits_});
+}
+
+}  // namespace twinfer::protocol

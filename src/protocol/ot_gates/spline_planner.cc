@@ -1,0 +1,112 @@
+#include "protocol/ot_gates/spline_planner.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <set>
+
+namespace twinfer::protocol {
+namespace {
+
+constexpr unsigned kMaxWindowLevelCount = 3;
+constexpr unsigned kMinWindowDigitBits = 2;
+constexpr unsigned kMaxWindowDigitBits = 7;
+constexpr unsigned kMaxHalvedWidth = 3;
+constexpr unsigned kMaxBlockBits = 4;
+
+// One block of pads fits a chunk.
+bool is_feasible(const OtGateCost& cost) {
+  return cost.max_pad_bits <= kMaxPadBits && std::ranges::max(cost.stored_bits) * kPlaneBytes <= kMaxChunkBytes;
+}
+
+std::vector<WindowDigits> list_window_digits(const WindowFields& fields, unsigned level_count) {
+  if (level_count == 1) {
+    return {{.level_count = 1}};
+  }
+  std::set<std::pair<CarryDigits, bool>> low_fields;
+  std::set<CarryDigits> windows;
+  for (unsigned width = kMinWindowDigitBits; width <= kMaxWindowDigitBits; ++width) {
+    low_fields.emplace(split_into_digits(fields.low_bits, width), width <= kMaxHalvedWidth);
+    windows.insert(split_into_digits(fields.window_bits, width));
+  }
+  std::vector<WindowDigits> candidates;
+  for (const auto& [low, is_halved] : low_fields) {
+    for (const CarryDigits& window : windows) {
+      candidates.push_back({level_count, low, window, is_halved});
+    }
+  }
+  return candidates;
+}
+
+struct WindowCandidate {
+  WindowDigits digits;
+  GateUsage usage;
+};
+
+// The fields above the window cost about the same in each candidate.
+std::vector<WindowCandidate> measure_window_digits(const WindowFields& fields, unsigned level_count) {
+  std::vector<WindowCandidate> candidates;
+  for (const WindowDigits& digits : list_window_digits(fields, level_count)) {
+    const OtGateCost cost = count_ot_gate_cost([&](OtGateBuilder& builder) {
+      const WindowBits window(builder, slice_word(builder.get_input()), {fields.low_bits, fields.window_bits}, digits,
+                              false);
+      return builder.get_input();
+    });
+    if (is_feasible(cost)) {
+      candidates.push_back({digits, cost.get_usage()});
+    }
+  }
+  return candidates;
+}
+
+}  // namespace
+
+std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, unsigned level_count,
+                                                 const CostWeights& weights) {
+  static std::mutex mutex;
+  static std::map<std::array<unsigned, 3>, std::vector<WindowCandidate>> cache;
+  const std::lock_guard lock(mutex);
+  const auto [entry, is_new] = cache.try_emplace({fields.low_bits, fields.window_bits, level_count});
+  if (is_new) {
+    entry->second = measure_window_digits(fields, level_count);
+  }
+  const auto best = std::ranges::min_element(
+      entry->second, {}, [&](const WindowCandidate& candidate) { return weights.weigh_usage(candidate.usage); });
+  return best == entry->second.end() ? std::nullopt : std::optional(best->digits);
+}
+
+// The three choices have independent costs. Three levels of carries, the most blocks and the extension fit every
+// spline.
+SplineForm choose_spline_form(const SplineGateDescription& description, const CostWeights& weights) {
+  SplineForm best{choose_window_digits(description.get_fields(), kMaxWindowLevelCount, weights).value()};
+  uint64_t best_cost = UINT64_MAX;
+  const auto try_form = [&](const SplineForm& form) {
+    const OtGateCost cost =
+        count_ot_gate_cost([&](OtGateBuilder& builder) { return description.describe_gate(builder, form); },
+                           description.get_input_count());
+    if (is_feasible(cost) && weights.weigh_usage(cost.get_usage()) < best_cost) {
+      best = form;
+      best_cost = weights.weigh_usage(cost.get_usage());
+    }
+  };
+  for (unsigned block_bits = 0; block_bits <= kMaxBlockBits && block_bits < description.get_index_bits();
+       ++block_bits) {
+    try_form({best.digits, block_bits});
+  }
+  try_form({best.digits, best.block_bits, false});
+  for (unsigned level_count = 1; level_count < kMaxWindowLevelCount; ++level_count) {
+    if (const std::optional<WindowDigits> digits =
+            choose_window_digits(description.get_fields(), level_count, weights)) {
+      try_form({*digits, best.block_bits, best.has_extension});
+    }
+  }
+  return best;
+}
+
+std::shared_ptr<const OtGate> create_ot_spline_gate(const model::Spline& spline, unsigned output_bits,
+                                                    GuardBit guard_bit, const CostWeights& weights) {
+  const SplineGateDescription description(spline, output_bits, guard_bit);
+  return description.build_gate(choose_spline_form(description, weights));
+}
+
+}  // namespace twinfer::protocol
