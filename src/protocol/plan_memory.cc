@@ -29,7 +29,7 @@ PlanMemoryBound bound_plan_memory(const model::Program& program) {
     // A wide gate may store twice as much.
     size.chunk_count *= program.word_bits / 32;
     const size_t name_bytes = 2 * node.name.size();
-    stage_bytes += kMaxLocalStageCount * (1 + node.inputs.size()) * (kStageBytes + name_bytes) +
+    stage_bytes += size.table_bytes + kMaxLocalStageCount * (1 + node.inputs.size()) * (kStageBytes + name_bytes) +
                    size.gate_count *
                        (std::max(kMinGateBits, size.gate_bits) * gate_bytes_per_bit + kMaxGateStageCount * name_bytes);
     expression_bytes +=

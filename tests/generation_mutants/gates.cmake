@@ -5,3 +5,5 @@ add_test_mutant(dealt_ots_of_one_block protocol ThePartnersSecretsAreIndependent
                 "blocks.begin * bytes_per_block, pads" "0, pads")
 add_test_mutant(reused_upper_pad protocol EachReceivedBitHasItsOwnMask protocol/ot_gates/ot_gate.cc
                 "pads = pads.subspan(ring::kBlockElementCount)" "(void)0")
+add_test_mutant(unmasked_block_difference protocol EachReceivedBitOfASiluHasItsOwnMask protocol/ot_gates/ot_gate_builder.cc
+                "(factor ^ correction.bit_pads[0] ^ correction.bit_pads[1]).operand" "factor.operand")

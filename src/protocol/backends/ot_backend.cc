@@ -9,15 +9,18 @@ class OtBackend final : public GateBackend {
  public:
   Expression apply_requantize(PlanBuilder& builder, const RequantizeWidths& widths,
                               const Accumulator& input) const override {
-    return apply_gate(builder, "requantize",
-                      create_ot_requantize_gate(widths, input.get_guard_bit(), adapt_to_ot_gates(builder.get_weights(input.value), builder.get_mode())),
-                      {input.value}, input.products);
+    return apply_gate(
+        builder, "requantize",
+        create_ot_requantize_gate(widths, input.get_guard_bit(),
+                                  adapt_to_ot_gates(builder.get_weights(input.value), builder.get_mode())),
+        {input.value}, input.products);
   }
 
   Expression apply_truncate(PlanBuilder& builder, const TruncateWidths& widths,
                             const Accumulator& input) const override {
     return apply_gate(builder, "truncate",
-                      create_ot_truncate_gate(widths, input.get_guard_bit(), adapt_to_ot_gates(builder.get_weights(input.value), builder.get_mode())),
+                      create_ot_truncate_gate(widths, input.get_guard_bit(),
+                                              adapt_to_ot_gates(builder.get_weights(input.value), builder.get_mode())),
                       {input.value}, input.products);
   }
 
@@ -35,7 +38,9 @@ class OtBackend final : public GateBackend {
 
   Expression apply_reduce(PlanBuilder& builder, unsigned value_bits, unsigned output_bits,
                           const Expression& input) const override {
-    return apply_gate(builder, "reduce", create_ot_reduce_gate(value_bits, output_bits, adapt_to_ot_gates(builder.get_weights(input), builder.get_mode())),
+    return apply_gate(builder, "reduce",
+                      create_ot_reduce_gate(value_bits, output_bits,
+                                            adapt_to_ot_gates(builder.get_weights(input), builder.get_mode())),
                       {input});
   }
 

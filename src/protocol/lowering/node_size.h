@@ -25,6 +25,7 @@ struct NodeSize {
   size_t chunk_count = 0;
   size_t other_bytes = 0;
   size_t gate_bits = 0;             // Of each gate's input ring.
+  size_t table_bytes = 0;           // What a gate takes beyond one of that width.
   bool stores_long_inputs = false;  // See bound_inlined_size().
 };
 

@@ -13,21 +13,23 @@ class SplineLowering final : public OperationLowering<model::Spline> {
 
   NominalFlights count_nominal_flights(const model::Spline& /*spline*/) const override { return {.in_gates = 5}; }
 
-  // A chunk may hold a single block. The circuits grow with the table, and with the square of the input's width.
+  // A chunk may hold a single block.
   NodeSize bound_size(const model::Spline& spline, const SizeContext& context) const override {
     return {.gate_count = 1,
             .chunk_count = count_blocks(context.get_node().shape.get_element_count()),
             .other_bytes = 2 * spline.intercepts.size() * sizeof(int32_t),
-            .gate_bits = 2 * spline.input_bits + 64 + spline.intercepts.size()};
+            .gate_bits = spline.input_bits,
+            .table_bytes = bound_spline_gate_bytes(spline)};
   }
 
   Expression lower_node(const model::Spline& spline, LoweringContext& context) const override {
     Accumulator input = context.take_accumulator();
     input.value.constant -= static_cast<uint64_t>(spline.get_first_input()) << spline.shift;
-    return apply_gate(context.builder, "spline",
-                      create_ot_spline_gate(spline, context.get_ring_bits(), input.get_guard_bit(),
-                                            adapt_to_ot_gates(context.builder.get_weights(input.value), context.builder.get_mode())),
-                      {input.value}, input.products);
+    return apply_gate(
+        context.builder, "spline",
+        create_ot_spline_gate(spline, context.get_ring_bits(), input.get_guard_bit(),
+                              adapt_to_ot_gates(context.builder.get_weights(input.value), context.builder.get_mode())),
+        {input.value}, input.products);
   }
 };
 

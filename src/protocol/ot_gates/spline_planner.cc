@@ -103,6 +103,16 @@ SplineForm choose_spline_form(const SplineGateDescription& description, const Co
   return best;
 }
 
+// A single level of carries grows with the square of its positions.
+size_t bound_spline_gate_bytes(const model::Spline& spline) {
+  constexpr size_t kWordOperationBytes = size_t{384} << 10;
+  constexpr size_t kBytesPerPositionPair = 400;
+  constexpr size_t kBytesPerSegment = size_t{4} << 10;
+  const size_t position_count = spline.shift + spline.get_table_bits() + 2;
+  return kWordOperationBytes + kBytesPerPositionPair * position_count * position_count +
+         kBytesPerSegment * spline.intercepts.size();
+}
+
 std::shared_ptr<const OtGate> create_ot_spline_gate(const model::Spline& spline, unsigned output_bits,
                                                     GuardBit guard_bit, const CostWeights& weights) {
   const SplineGateDescription description(spline, output_bits, guard_bit);

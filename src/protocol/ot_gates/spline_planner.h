@@ -11,6 +11,9 @@ std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, uns
 
 SplineForm choose_spline_form(const SplineGateDescription& description, const CostWeights& weights);
 
+// An upper bound on OtGate::get_memory_bytes() in any form.
+size_t bound_spline_gate_bytes(const model::Spline& spline);
+
 // Requires a valid spline.
 std::shared_ptr<const OtGate> create_ot_spline_gate(const model::Spline& spline, unsigned output_bits,
                                                     GuardBit guard_bit = GuardBit::kAbsent,
