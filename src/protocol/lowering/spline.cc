@@ -18,7 +18,6 @@ class SplineLowering final : public OperationLowering<model::Spline> {
     return {.gate_count = 1,
             .chunk_count = count_blocks(context.get_node().shape.get_element_count()),
             .other_bytes = 2 * spline.intercepts.size() * sizeof(int32_t),
-            .gate_bits = spline.input_bits,
             .table_bytes = bound_spline_gate_bytes(spline)};
   }
 

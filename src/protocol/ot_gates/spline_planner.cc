@@ -1,6 +1,7 @@
 #include "protocol/ot_gates/spline_planner.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <mutex>
 #include <set>
@@ -105,12 +106,22 @@ SplineForm choose_spline_form(const SplineGateDescription& description, const Co
 
 // A single level of carries grows with the square of its positions.
 size_t bound_spline_gate_bytes(const model::Spline& spline) {
-  constexpr size_t kWordOperationBytes = size_t{384} << 10;
+  constexpr size_t kFixedBytes = size_t{128} << 10;
   constexpr size_t kBytesPerPositionPair = 400;
-  constexpr size_t kBytesPerSegment = size_t{4} << 10;
-  const size_t position_count = spline.shift + spline.get_table_bits() + 2;
-  return kWordOperationBytes + kBytesPerPositionPair * position_count * position_count +
-         kBytesPerSegment * spline.intercepts.size();
+  constexpr size_t kBytesPerSegment = size_t{2} << 10;
+  constexpr size_t kBytesPerColumn = size_t{6} << 10;
+  constexpr size_t kBytesPerBlockColumn = size_t{1} << 10;
+  constexpr size_t kBytesPerTableBit = 48;
+  const auto count_columns = [](const std::vector<int32_t>& entries) {
+    const auto [minimum, maximum] = std::ranges::minmax(entries);
+    return std::bit_width(static_cast<uint32_t>(std::max(-minimum, maximum))) + size_t{1};
+  };
+  const size_t position_count = spline.input_bits;
+  const size_t segment_count = spline.intercepts.size();
+  const size_t block_count = std::min(segment_count / 2, size_t{1} << kMaxBlockBits);
+  return kFixedBytes + kBytesPerPositionPair * position_count * position_count + kBytesPerSegment * segment_count +
+         (count_columns(spline.intercepts) + count_columns(spline.slopes)) *
+             (kBytesPerColumn + kBytesPerBlockColumn * block_count + kBytesPerTableBit * segment_count);
 }
 
 std::shared_ptr<const OtGate> create_ot_spline_gate(const model::Spline& spline, unsigned output_bits,
