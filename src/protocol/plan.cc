@@ -37,10 +37,8 @@ std::shared_ptr<const Plan> lower_program(model::Program source, const ProgramAn
 
 Status check_operations(const model::Program& program, Mode mode) {
   for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
-    const model::Operation& operation = program.nodes[index].operation;
-    const auto* product = std::get_if<model::Product>(&operation);
-    if (std::holds_alternative<model::Spline>(operation) ||
-        (product != nullptr && product->kind == model::Product::Kind::kMatrix && mode == Mode::kPair)) {
+    const auto* product = std::get_if<model::Product>(&program.nodes[index].operation);
+    if (product != nullptr && product->kind == model::Product::Kind::kMatrix && mode == Mode::kPair) {
       return make_error(ErrorCode::kInvalidArgument, "the servers have no protocol for {}",
                         model::describe_node(program, index));
     }

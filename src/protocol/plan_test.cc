@@ -132,22 +132,6 @@ TEST_P(PlanModeTest, RandomGraphsWithWideRingsEqualThePlaintextEvaluation) {
   }
 }
 
-TEST_P(PlanModeTest, RandomGraphsWithSplinesEqualThePlaintextEvaluation) {
-  for (uint64_t seed = 0; seed < 90; ++seed) {
-    model::CompiledModel model = model::testing::build_random_model(seed, {.has_splines = true});
-    for (model::Node& node : model.manifest.program.nodes) {
-      if (auto* spline = std::get_if<model::Spline>(&node.operation)) {
-        spline->checks_lower = seed % 5 == 1;
-        spline->checks_upper = seed % 5 == 2;
-      }
-    }
-    model = model::testing::set_clips(std::move(model), true);
-    testing::expect_exact_result(
-        seed % 2 == 0 ? std::move(model) : model::testing::widen_rings(std::move(model), 38, seed), GetParam(), seed,
-        {.round_trip_ms = seed % 3 == 0 ? 30U : 0U});
-  }
-}
-
 TEST_P(PlanModeTest, WideTensorsOfSeveralChunksEqualThePlaintextEvaluation) {
   model::CompiledModel model = model::testing::set_clips(model::testing::build_residual_model(1, 64, 32), false);
   expect_exact_result(model::testing::widen_rings(std::move(model), 38, 1), 1);

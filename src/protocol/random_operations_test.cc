@@ -33,6 +33,32 @@ TEST_P(RandomOperationsTest, ProductsOfSeveralChunksAreExact) {
   testing::expect_exact_result(model::testing::build_product_model(1, 72), GetParam(), 1);
 }
 
+TEST_P(RandomOperationsTest, SplinesAndTheirRangeBitsAreExactInNarrowAndWideRings) {
+  for (uint64_t seed = 0; seed < 90; ++seed) {
+    model::CompiledModel model = model::testing::build_random_model(seed, {.has_splines = true});
+    for (model::Node& node : model.manifest.program.nodes) {
+      if (auto* spline = std::get_if<model::Spline>(&node.operation)) {
+        spline->checks_lower = seed % 5 == 1;
+        spline->checks_upper = seed % 5 == 2;
+      }
+    }
+    model = model::testing::set_clips(std::move(model), true);
+    testing::expect_exact_result(
+        seed % 2 == 0 ? std::move(model) : model::testing::widen_rings(std::move(model), 38, seed), GetParam(), seed,
+        {.round_trip_ms = seed % 3 == 0 ? 30U : 0U});
+  }
+}
+
+// A chunk holds fewer blocks of a spline's pads than a piece has.
+TEST_P(RandomOperationsTest, SplinesOfSeveralChunksAreExact) {
+  model::testing::ModelBuilder builder(1, {40, 40, 1});
+  const model::TensorIndex output = builder.add_spline(builder.add_convolution(0, 20, {}), true);
+  model::CompiledModel model = std::move(builder).build_model("spline", {output});
+  model.manifest.program.outputs[0].ring_bits = 32;
+  testing::expect_exact_result(model::testing::widen_rings(std::move(model), 38, 1), GetParam(), 1,
+                               {.round_trip_ms = UINT32_MAX, .bandwidth_mbit_s = UINT32_MAX});
+}
+
 INSTANTIATE_TEST_SUITE_P(BothModes, RandomOperationsTest, ::testing::Values(Mode::kDealer, Mode::kPair));
 
 }  // namespace
