@@ -22,6 +22,14 @@ size_t get_target_slot_count(const VersionSupply& version, double demand_fractio
                    std::min({min_count, pool.configured_slot_count, fitting_count}), size_t{1}});
 }
 
+size_t get_target_triple_count(const VersionSupply& version, double demand_fraction, const PoolState& pool) {
+  if (version.state == VersionState::kRetired || version.triple_bytes == 0) {
+    return 0;
+  }
+  const double fitting_count = kTripleMemoryFraction * static_cast<double>(pool.max_bytes / version.triple_bytes);
+  return static_cast<size_t>(demand_fraction * std::min(static_cast<double>(pool.configured_triple_count), fitting_count));
+}
+
 // Scans that start together wait for the link, and hold their bundles meanwhile. Replacing those at once would raise
 // the peak memory by up to a whole pool. Orders for the reserve and one more scan are never deferred.
 size_t count_deferred_slots(const VersionSupply& version, double target_count) {
@@ -59,6 +67,7 @@ std::vector<OrderPlan> plan_orders(std::span<const VersionSupply> versions, cons
   for (const VersionSupply& version : versions) {
     OrderPlan& plan = plans.emplace_back();
     plan.target_slot_count = get_target_slot_count(version, get_weight(version) / total_weight, pool);
+    plan.target_triple_count = get_target_triple_count(version, get_weight(version) / total_weight, pool);
     const auto target_count = static_cast<double>(plan.target_slot_count);
     plan.orderable_slot_count = plan.target_slot_count - count_deferred_slots(version, target_count);
     if (version.state != VersionState::kActive && version.demand_scans_per_s == 0) {

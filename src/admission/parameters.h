@@ -70,6 +70,8 @@ inline constexpr Duration kDemandDecayTime = std::chrono::seconds(5);
 inline constexpr Duration kBufferedTime = std::chrono::seconds(1);
 // A refill may take this fraction of the time in which the demand would drain the pool to this fraction of its target.
 inline constexpr double kRefillFraction = 0.5;
+// Triples may take this fraction of the bundles' memory in addition. Running scans evict them if they need it.
+inline constexpr double kTripleMemoryFraction = 0.5;
 // A slower refill would gain nothing. A faster one fills a slow network's queues anyway, so it is not paced.
 inline constexpr double kMinPacedBytesPerSecond = 25e6;
 inline constexpr double kMaxPacedBytesPerSecond = 75e6;

@@ -1,7 +1,5 @@
 #include "base/worker_pool.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 
@@ -46,12 +44,6 @@ void WorkerPool::run_worker() {
     lock.unlock();
     node.mapped()();
   }
-}
-
-size_t get_available_core_count() {
-  cpu_set_t cores;
-  TWINFER_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
-  return static_cast<size_t>(CPU_COUNT(&cores));
 }
 
 void run_in_parallel(size_t count, const std::function<void(size_t)>& function) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/machine_resources.h"
 
 namespace twinfer {
 
@@ -30,9 +31,6 @@ class WorkerPool final : public Executor {
   bool is_stopping_ = false;
   std::vector<std::thread> threads_;
 };
-
-// The number of cores in this process's affinity mask.
-size_t get_available_core_count();
 
 // Calls `function(index)` for each index below `count` on all available cores, and returns when all are done.
 void run_in_parallel(size_t count, const std::function<void(size_t)>& function);

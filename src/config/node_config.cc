@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/machine_resources.h"
 #include "config/pair_update.h"
 #include "config/table_reader.h"
 
@@ -93,6 +94,9 @@ NodeConfig read_node_keys(TableReader& table, Role role) {
   }
   table.read_integer("worker_thread_count", node.worker_thread_count, 0, 1024);
   table.read_integer("io_thread_count", node.io_thread_count, 0, 256);
+  if (role == Role::kServer) {
+    node.memory_limit_bytes = get_default_server_memory_bytes();
+  }
   table.read_mebibytes("memory_limit_mib", node.memory_limit_bytes);
   table.read_integer("max_connection_count", node.max_connection_count, 1, 1 << 20);
   table.read_seconds("handshake_timeout_s", node.handshake_timeout);
@@ -156,6 +160,8 @@ Result<Overlaps> parse_overlaps(std::string_view list) {
   return overlaps;
 }
 
+size_t get_default_server_memory_bytes() { return (get_available_memory_bytes() / 3 * 2) >> 20 << 20; }
+
 Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(TableReader table, TableReader::open_file(path));
   ServerConfig server{read_node_keys(table, Role::kServer)};
@@ -176,7 +182,12 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   table.read_number("link_rate_mbit_s", server.link_rate_mbit_s, 0, 1e6);
   server.peer_connection_count =
       std::max(server.peer_connection_count, get_needed_connection_count(server.link_rate_mbit_s));
+  if (server.node.cluster.dealers.empty()) {
+    server.pool_bundle_count = kGeneratedPoolBundleCount;
+  }
   table.read_integer("pool_bundle_count", server.pool_bundle_count, 1, 1 << 16);
+  server.pool_triple_count = kTriplesPerPoolBundle * server.pool_bundle_count;
+  table.read_integer("pool_triple_count", server.pool_triple_count, 0, 1 << 17);
   table.read_integer("max_running_scan_count", server.max_running_scan_count, 1, 4096);
   table.read_integer("max_queued_scans_per_hospital", server.max_queued_scans_per_hospital, 1, 4096);
   table.read_seconds("latency_target_s", server.latency_target);

@@ -22,7 +22,7 @@ struct NodeConfig {
 
   size_t worker_thread_count = 0;  // 0 selects one per available core.
   size_t io_thread_count = 0;      // In addition to the workers, which also do I/O.
-  size_t memory_limit_bytes = size_t{3} << 30;
+  size_t memory_limit_bytes = size_t{3} << 30;  // A server's file defaults to get_default_server_memory_bytes().
   size_t max_connection_count = 4096;
   Duration handshake_timeout = std::chrono::seconds(5);
   std::string log_level = "info";
@@ -52,6 +52,13 @@ Result<Overlaps> parse_overlaps(std::string_view list);
 
 inline constexpr double kDefaultLinkRateMbitS = 1000;
 inline constexpr size_t kMaxPeerConnectionCount = 256;
+// Without dealers, scans and generation share the cores and the link, so the pool must outlast a burst. See
+// journal/deep-pool.md.
+inline constexpr size_t kGeneratedPoolBundleCount = 48;
+inline constexpr size_t kTriplesPerPoolBundle = 2;
+
+// Two thirds of the available memory. The rest is for what the limit does not cover, and for the operating system.
+size_t get_default_server_memory_bytes();
 
 struct ServerConfig {
   NodeConfig node;
@@ -68,7 +75,9 @@ struct ServerConfig {
   size_t peer_connection_count = 4;  // load_server_config() raises it to what link_rate_mbit_s needs.
   // What the path to the partner carries, with packet headers. 0 turns pacing off.
   double link_rate_mbit_s = kDefaultLinkRateMbitS;
+  // Without dealers, a server's file defaults to kGeneratedPoolBundleCount and to kTriplesPerPoolBundle times the bundles.
   size_t pool_bundle_count = 16;
+  size_t pool_triple_count = 0;
   size_t max_running_scan_count = 256;
   size_t max_queued_scans_per_hospital = 64;
   // The leader admits no more scans than it can finish within this time.

@@ -33,6 +33,14 @@ void ChunkChecksums::check_chunk(size_t chunk_index, const Buffer& chunk) {
   }
 }
 
+void ChunkStore::allocate_chunks(std::span<const size_t> byte_counts) {
+  for (size_t index = 0; index < chunks_.size(); ++index) {
+    if (chunks_[index].size() == 0) {
+      chunks_[index] = Buffer(byte_counts[index]);
+    }
+  }
+}
+
 MutableBytes ChunkStore::get_piece(const Material& material, ring::Range piece) {
   const size_t bytes_per_block = material.bytes_per_block[role_];
   if (bytes_per_block == 0) {

@@ -74,6 +74,9 @@ class ChunkStore {
   // Declares the last use of `piece`. A chunk is wiped after the last use of all its pieces.
   void consume_piece(const Material& material, ring::Range piece);
 
+  // Allocates the chunks that are empty. Requires that none is wiped yet. Other chunks may be in use.
+  void allocate_chunks(std::span<const size_t> byte_counts);
+
   std::span<const Buffer> get_chunks() const { return chunks_; }
   std::vector<Buffer> release_chunks() && { return std::move(chunks_); }
 

@@ -14,8 +14,23 @@ size_t count_record_ot_blocks(const PadRecord& record, Role receiver_role) {
   return record.pads.block_count * record.gate->get_slot_indexes(record.get_side(receiver_role)).size();
 }
 
-ChunkStore allocate_chunks(Role role, const std::vector<size_t>& byte_counts) {
-  return {role, std::vector<Buffer>(byte_counts.begin(), byte_counts.end())};
+void clear_chunk_sizes(const Material& material, Role role, std::vector<size_t>& byte_counts) {
+  if (material.bytes_per_block[role] > 0) {
+    std::fill_n(byte_counts.data() + material.first_chunk_index,
+                ring::divide_rounding_up(material.block_count, material.blocks_per_chunk), 0);
+  }
+}
+
+// The sizes of the chunks and of the guard chunks, with 0 for those of pads.
+std::array<std::vector<size_t>, 2> list_triple_chunk_sizes(const PairBundleLayout& layout, Role role) {
+  std::array byte_counts{layout.chunk_byte_counts[role], layout.guard_chunk_byte_counts[role]};
+  for (const PadRecord& record : layout.gates) {
+    clear_chunk_sizes(record.pads, role, byte_counts[0]);
+  }
+  for (const GuardRecord& guard : layout.guards) {
+    clear_chunk_sizes(guard.ots.pads, role, byte_counts[1]);
+  }
+  return byte_counts;
 }
 
 // Packs `values`, which start at the material's block `first_block_index`. The last block is padded with zeros.
@@ -51,6 +66,14 @@ size_t PairBundleLayout::count_ot_blocks(Role receiver_role) const {
   return count;
 }
 
+size_t PairBundleLayout::count_triple_bytes(Role role) const {
+  size_t byte_count = 0;
+  for (const std::vector<size_t>& byte_counts : list_triple_chunk_sizes(*this, role)) {
+    byte_count = std::reduce(byte_counts.begin(), byte_counts.end(), byte_count);
+  }
+  return byte_count;
+}
+
 struct BundleDraft::State {
   // The OT blocks of one record and direction, in the order of the record's blocks and then of its slots.
   struct OtRange {
@@ -72,8 +95,23 @@ struct BundleDraft::State {
   State(std::shared_ptr<const PairBundleLayout> bundle_layout, Role own_role)
       : layout(std::move(bundle_layout)),
         role(own_role),
-        chunks(allocate_chunks(role, layout->chunk_byte_counts[role])),
-        guard_chunks(allocate_chunks(role, layout->guard_chunk_byte_counts[role])) {
+        chunks(role, std::vector<Buffer>(layout->chunk_byte_counts[role].size())),
+        guard_chunks(role, std::vector<Buffer>(layout->guard_chunk_byte_counts[role].size())) {
+    const std::array<std::vector<size_t>, 2> byte_counts = list_triple_chunk_sizes(*layout, role);
+    chunks.allocate_chunks(byte_counts[0]);
+    guard_chunks.allocate_chunks(byte_counts[1]);
+    for (const OpeningRecord& opening : layout->openings) {
+      missing_block_count += opening.mask.block_count;
+    }
+    for (const ProductRecord& product : layout->products) {
+      missing_block_count += product.share.block_count;
+    }
+  }
+
+  void allocate_pads() {
+    TWINFER_CHECK(!std::exchange(has_allocated_pads, true));
+    chunks.allocate_chunks(layout->chunk_byte_counts[role]);
+    guard_chunks.allocate_chunks(layout->guard_chunk_byte_counts[role]);
     for (const PadRecord& record : layout->gates) {
       add_ot_ranges(record, chunks);
     }
@@ -84,12 +122,6 @@ struct BundleDraft::State {
       guards.push_back({Buffer(block_count * guard.ots.gate->get_state_bytes_per_block(side)),
                         std::vector<uint8_t>(block_count, side)});
       guarded_block_count += block_count;
-    }
-    for (const OpeningRecord& opening : layout->openings) {
-      missing_block_count += opening.mask.block_count;
-    }
-    for (const ProductRecord& product : layout->products) {
-      missing_block_count += product.share.block_count;
     }
   }
 
@@ -139,19 +171,26 @@ struct BundleDraft::State {
   ring::ChecksumBalance checksum;  // Of both stores and the guard gates' states.
   ByRole<Direction> directions;    // By receiver.
   std::vector<Guard> guards;
+  bool has_allocated_pads = false;
   std::atomic<size_t> missing_block_count = 0;  // Of the masks and products.
   std::atomic<bool> has_checked_pads = false;
   std::atomic<size_t> guarded_block_count = 0;
 };
 
-BundleDraft::BundleDraft(std::shared_ptr<const PairBundleLayout> layout, Role role)
-    : state_(std::make_unique<State>(std::move(layout), role)) {}
+BundleDraft::BundleDraft(std::shared_ptr<const PairBundleLayout> layout, Role role, Pads pads)
+    : state_(std::make_unique<State>(std::move(layout), role)) {
+  if (pads == Pads::kAllocated) {
+    allocate_pads();
+  }
+}
 
 BundleDraft::BundleDraft(BundleDraft&&) noexcept = default;
 BundleDraft::~BundleDraft() = default;
 
 const PairBundleLayout& BundleDraft::get_layout() const { return *state_->layout; }
 Role BundleDraft::get_role() const { return state_->role; }
+
+void BundleDraft::allocate_pads() { state_->allocate_pads(); }
 
 void BundleDraft::store_sender_pads(size_t ot_block_index, OtBlockWords pads_0, OtBlockWords pads_1) {
   state_->store_ot_block(get_other_role(get_role()), ot_block_index, [&](const OtSlot& slot, MutableBytes planes) {
@@ -166,6 +205,7 @@ void BundleDraft::store_receiver_pads(size_t ot_block_index, OtBlockWords choice
 }
 
 void BundleDraft::accept_pads() {
+  TWINFER_CHECK(state_->has_allocated_pads);
   for (const State::Direction& direction : state_->directions) {
     TWINFER_CHECK(std::ranges::count(direction.is_stored, 0) == 0);
   }

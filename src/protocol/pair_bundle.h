@@ -79,20 +79,26 @@ struct PairBundleLayout {
 
   // The number of OT blocks whose receiver has `receiver_role`, including those of `guards`.
   size_t count_ot_blocks(Role receiver_role) const;
+  // What the draft of `role` holds before it has pads.
+  size_t count_triple_bytes(Role role) const;
 };
 
 // One party's half while it is generated. Calls for different blocks may run concurrently. Move-only, and wiped at
 // destruction.
 class BundleDraft {
  public:
+  enum class Pads { kAllocated, kDeferred };
+
   // Allocates the chunks and the guard chunks of `role`.
-  BundleDraft(std::shared_ptr<const PairBundleLayout> layout, Role role);
+  BundleDraft(std::shared_ptr<const PairBundleLayout> layout, Role role, Pads pads = Pads::kAllocated);
   BundleDraft(BundleDraft&&) noexcept;
   ~BundleDraft();
 
   const PairBundleLayout& get_layout() const;
   Role get_role() const;
 
+  // With Pads::kDeferred, it precedes every use of the pads, once.
+  void allocate_pads();
   // Each takes every `ot_block_index` below count_ot_blocks() of its direction exactly once. A pad is 32 bits of the
   // OT's hash. The receiver's pad equals pads_0 or pads_1, as bit 0 of its word in `choices` selects.
   void store_sender_pads(size_t ot_block_index, OtBlockWords pads_0, OtBlockWords pads_1);

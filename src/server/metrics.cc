@@ -36,6 +36,7 @@ Metrics::Metrics(prometheus::Registry& registry)
       unserved_model_count(add_gauge(registry, "unserved_model_count",
                                      "Names whose activation is revoked or rejected, or names a retired version")),
       pool_bundle_count(add_gauge(registry, "pool_bundle_count", "Bundles that can serve a scan now")),
+      pool_triple_count(add_gauge(registry, "pool_triple_count", "Further bundles whose triples are ready")),
       queued_scan_count(add_gauge(registry, "queued_scan_count", "Shares that wait for the other server")),
       running_scan_count(add_gauge(registry, "running_scan_count", "Admitted scans that have not finished")),
       backlog_seconds(add_gauge(registry, "backlog_seconds", "The time that the running scans would delay a new one")),

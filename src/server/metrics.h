@@ -36,6 +36,7 @@ struct Metrics {
   prometheus::Gauge& ready;
   prometheus::Gauge& unserved_model_count;
   prometheus::Gauge& pool_bundle_count;
+  prometheus::Gauge& pool_triple_count;
   prometheus::Gauge& queued_scan_count;
   prometheus::Gauge& running_scan_count;
   prometheus::Gauge& backlog_seconds;

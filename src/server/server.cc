@@ -249,15 +249,18 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
 void Server::update_metrics() {
   const wire::LoadReport report = report_load();
   double bundle_count = 0;
+  double triple_count = 0;
   uint32_t backlog_us = 0;
   for (const wire::VersionLoad& version : report.versions()) {
     bundle_count += version.bundle_count();
+    triple_count += version.triple_count();
     backlog_us = std::max(backlog_us, version.backlog_us());
   }
   metrics_.ready.Set(report.is_ready() ? 1 : 0);
   metrics_.unserved_model_count.Set(static_cast<double>(catalog_.list_unserved_names().size()));
   metrics_.set_servable_models(client_service_.get_model_states());
   metrics_.pool_bundle_count.Set(bundle_count);
+  metrics_.pool_triple_count.Set(triple_count);
   metrics_.dealer_count.Set(static_cast<double>(config_.node.cluster.dealers.size()));
   metrics_.failed_check_count.Set(static_cast<double>(failed_checks_.get_failure_count()));
   metrics_.queued_scan_count.Set(report.queued_scan_count());

@@ -53,6 +53,12 @@ class BundleSource {
   // the other, which may still fail. The caller sets the timeout and reserves the memory. An error ends the session.
   virtual Status request_bundle(const WeightMask& mask, const BundleOrder& order,
                                 Callback<void(Result<protocol::BundleHalf>)> on_done) = 0;
+  // Generates only the bundle's triples, and keeps them until request_bundle() or cancel_bundle() names the bundle.
+  // Calls `on_done` as request_bundle() does.
+  virtual Status request_triples(const WeightMask& /*mask*/, const BundleOrder& order, Task /*on_done*/) {
+    return make_error(ErrorCode::kProtocolViolation, "a dealer cannot supply only the triples of bundle {}",
+                      order.bundle_id.to_hex());
+  }
   // Moves the end of an order's pacing, also for the partner's half.
   virtual void advance_due_time(const BundleOrder& order, TimePoint due_time) = 0;
   // When the dealer last reported that it works for this pair. Only the leader gets reports.

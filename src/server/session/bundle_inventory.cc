@@ -20,6 +20,10 @@ admission::VersionState get_catalog_state(const model_store::ModelCatalog& catal
   return catalog.is_active(*served) ? admission::VersionState::kActive : admission::VersionState::kStandby;
 }
 
+size_t count_triple_bytes(const SessionVersion& version) {
+  return version.pool == nullptr ? 0 : version.pool->get_triples().get_ready_bytes();
+}
+
 }  // namespace
 
 BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& memory,
@@ -31,7 +35,9 @@ BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& me
                 arbiter_.record_unloading(version_id);
                 on_unloaded(version_id);
               }),
-      arbiter_(session, memory, versions_, loader_) {}
+      arbiter_(session, memory, versions_, loader_) {
+  memory.set_reservation_hook([this] { evict_triples(); });
+}
 
 void BundleInventory::record_demand(ModelVersionId version_id, const admission::AttemptClass& attempt, bool is_unmet) {
   if (const auto version = versions_.find(version_id); version != versions_.end()) {
@@ -131,7 +137,8 @@ Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& runn
   loader_.update_loaded_versions();
   update_plans(running_bundle_bytes);
   arbiter_.redistribute_memory();
-  return order_bundles();
+  TWINFER_RETURN_IF_ERROR(order_bundles());
+  return order_triples();
 }
 
 void BundleInventory::update_demand() {
@@ -169,6 +176,7 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
     supplies.push_back({.state = version.demand.get_state(),
                         .demand_scans_per_s = version.demand.get_scans_per_s(),
                         .slot_bytes = slot_bytes,
+                        .triple_bytes = pool.get_model().cost.triple_bytes,
                         .transfer_bytes = pool.get_model().cost.bundle_transfer_bytes,
                         .usable_count = pool.get_opened_count(),
                         .running_bundle_count = static_cast<double>(running_bytes) /
@@ -177,7 +185,7 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
   // The slots take at most half of the memory that the models leave; running scans get the rest.
   const size_t max_bytes = loader_.get_working_bytes() / 2;
   const std::vector<admission::OrderPlan> plans =
-      admission::plan_orders(supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_});
+      admission::plan_orders(supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_, config.pool_triple_count});
   auto plan = plans.begin();
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
@@ -267,6 +275,60 @@ Status BundleInventory::order_bundles() {
     }
   }
   return {};
+}
+
+// Triples get only the supply and the memory that no scan will need soon.
+Status BundleInventory::order_triples() {
+  size_t open_count = 0;
+  std::vector<SessionVersion*> candidates;
+  for (auto& [version_id, version] : versions_) {
+    if (version.demand.is_unmet() ||
+        (version.pool != nullptr && 2 * version.pool->get_opened_count() < version.plan.target_slot_count)) {
+      return {};
+    }
+    if (version.pool != nullptr) {
+      open_count += version.pool->get_triples().get_open_count();
+      candidates.push_back(&version);
+    }
+  }
+  const auto count_missing_triples = [](const SessionVersion* version) {
+    return static_cast<ptrdiff_t>(version->plan.target_triple_count - version->pool->get_triples().get_entry_count());
+  };
+  for (; !candidates.empty() && open_count < supply::get_max_orders_per_role(session_.get_common_worker_count());
+       ++open_count) {
+    const auto [fullest, emptiest] = std::ranges::minmax(candidates, {}, count_missing_triples);
+    if (count_missing_triples(emptiest) <= 0) {
+      break;
+    }
+    VersionPool& pool = *emptiest->pool;
+    // Without this margin, the next study would evict the triples at once.
+    const size_t needed_bytes = pool.get_triples().get_order_bytes() +
+                                admission::kStudyScanCount * pool.get_model().tiled->scan_memory_bytes;
+    const auto lacks_memory = [&] { return memory_.get_free_bytes() < get_ready_triple_bytes() + needed_bytes; };
+    while (lacks_memory() && count_missing_triples(fullest) < 0 && fullest->pool->drop_newest_triples()) {
+    }
+    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, lacks_memory() ? Result<bool>(false) : pool.order_triples());
+    if (!is_ordered) {
+      break;
+    }
+  }
+  return {};
+}
+
+size_t BundleInventory::get_ready_triple_bytes() const {
+  size_t byte_count = 0;
+  for (const auto& [version_id, version] : versions_) {
+    byte_count += count_triple_bytes(version);
+  }
+  return byte_count;
+}
+
+void BundleInventory::evict_triples() {
+  while (get_ready_triple_bytes() > memory_.get_free_bytes()) {
+    std::ranges::max_element(versions_, {}, [](const auto& entry) {
+      return count_triple_bytes(entry.second);
+    })->second.pool->drop_newest_triples();
+  }
 }
 
 Status BundleInventory::handle_bundle_outcome(const wire::PeerOutcome& outcome) {

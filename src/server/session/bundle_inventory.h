@@ -34,14 +34,14 @@ class BundleInventory {
 
   VersionPool* find_pool(ModelVersionId version_id) const { return loader_.find_pool(version_id); }
   // Requires a loaded version.
-  size_t get_target_slot_count(ModelVersionId version_id) const {
-    return versions_.at(version_id).plan.target_slot_count;
-  }
+  const admission::OrderPlan& get_plan(ModelVersionId version_id) const { return versions_.at(version_id).plan; }
   size_t get_available_bytes(ModelVersionId version_id) const { return arbiter_.get_available_bytes(version_id); }
   // Those that are loaded, or that clients wait for.
   std::vector<ModelVersionId> list_versions() const;
   Status check_version(ModelVersionId version_id) const { return loader_.check_version(version_id); }
   SupplyState get_supply_state(ModelVersionId version_id) const;
+  // On each server. They are not reserved.
+  size_t get_ready_triple_bytes() const;
   // Why the version has no ready bundle.
   Error explain_shortage(ModelVersionId version_id) const;
 
@@ -51,6 +51,9 @@ class BundleInventory {
   bool must_defer_start(const SessionVersion& version) const;
   bool must_defer_order(const SessionVersion& version) const;
   Status order_bundles();
+  Status order_triples();
+  // Drops ready triples, of the versions with the most, until they fit in the free memory.
+  void evict_triples();
 
   const SessionContext& session_;
   MemoryBudget& memory_;

@@ -118,6 +118,8 @@ void Follower::report_load(wire::LoadReport& report) const {
     load.set_version_id(model.first.to_bytes());
     load.set_bundle_count(static_cast<uint32_t>(std::ranges::count_if(
         slots_, [&](const auto& slot) { return slot.second.version_id == model.first && slot.second.half; })));
+    load.set_triple_count(static_cast<uint32_t>(std::ranges::count_if(
+        slots_, [&](const auto& slot) { return slot.second.version_id == model.first && slot.second.has_only_triples; })));
   }
 }
 
@@ -175,12 +177,18 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
   TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(order.bundle_id()));
   TWINFER_ASSIGN_OR_RETURN(const auto mask_entry, find_entry(masks_, order.weight_mask_id(), "weight mask"));
   const WeightMask& mask = mask_entry->second.mask;
-  if (!slots_.emplace(bundle_id, Slot{mask.id, mask.model->served->version->id, order.dealer_name(), std::nullopt})
-           .second) {
+  const auto [entry, is_new] =
+      slots_.emplace(bundle_id, Slot{mask.id, mask.model->served->version->id, order.dealer_name(), std::nullopt});
+  // The source checks that the triples have the same weight mask and dealer.
+  if (!is_new && (order.has_only_triples() || !std::exchange(entry->second.has_only_triples, false))) {
     return make_error(ErrorCode::kProtocolViolation, "the leader ordered bundle {} twice", bundle_id.to_hex());
   }
   TWINFER_RETURN_IF_ERROR(check_memory());
-  return request_bundle_half(session_, mask, {bundle_id, order.dealer_name(), admission::kMaxRefillDuration},
+  const supply::BundleOrder source_order{bundle_id, order.dealer_name(), admission::kMaxRefillDuration};
+  if (order.has_only_triples()) {
+    return order_triples(mask, source_order);
+  }
+  return request_bundle_half(session_, mask, source_order,
                              [this, bundle_id](Result<protocol::BundleHalf> half) {
                                wire::PeerMessage message;
                                message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());
@@ -194,6 +202,16 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
                                }
                                session_.link.send_control_message(message);
                              });
+}
+
+Status Follower::order_triples(const WeightMask& mask, const supply::BundleOrder& order) {
+  slots_.at(order.bundle_id).byte_count = mask.model->cost.triple_bytes;
+  return session_.source.request_triples(mask, order, [this, bundle_id = order.bundle_id] {
+    slots_.at(bundle_id).has_only_triples = true;
+    wire::PeerMessage message;
+    message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());
+    session_.link.send_control_message(message);
+  });
 }
 
 Status Follower::drop_bundle(std::string_view id_bytes) {

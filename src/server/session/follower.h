@@ -30,7 +30,8 @@ class Follower final : public SessionRole {
     ModelVersionId version_id;
     std::string dealer_name;
     std::optional<protocol::BundleHalf> half;
-    size_t byte_count = 0;  // Of `half`.
+    size_t byte_count = 0;  // Of `half`, or of the triples.
+    bool has_only_triples = false;  // They are complete, and the leader has not ordered the pads.
     TimePoint delivery_time{};
     std::optional<TimePoint> expiry_time;  // Of a revoked `half`.
   };
@@ -39,6 +40,7 @@ class Follower final : public SessionRole {
   Status unload_version(std::string_view id_bytes);
   Status close_weight_mask(std::string_view id_bytes);
   Status order_bundle(const wire::PeerBundleOrder& order);
+  Status order_triples(const WeightMask& mask, const supply::BundleOrder& order);
   Status drop_bundle(std::string_view id_bytes);
   void drop_revoked_halves();
   Status release_attempt(const wire::PeerRelease& release);

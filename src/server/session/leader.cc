@@ -71,7 +71,7 @@ Status Leader::update_state(const Status& readiness) {
   // Admission comes before the refill, so it has the first claim on freed memory.
   TWINFER_RETURN_IF_ERROR(admit_attempts());
   TWINFER_RETURN_IF_ERROR(inventory_.refill_pool(count_running_bundle_bytes()));
-  session_.server.metrics.reserved_memory_bytes.Set(static_cast<double>(memory_.get_reserved_bytes(Party::kLeader)));
+  session_.server.metrics.reserved_memory_bytes.Set(static_cast<double>(memory_.get_reserved_bytes(Party::kLeader) + inventory_.get_ready_triple_bytes()));
   return {};
 }
 
@@ -129,7 +129,7 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
     load.backlog = load.scan_time = Duration::zero();
   }
   const size_t fitting_count = inventory_.get_available_bytes(version_id) / pool->get_model().tiled->scan_memory_bytes;
-  load.set_resources({{{pool->get_usable_count(load.running_count == 0), inventory_.get_target_slot_count(version_id)},
+  load.set_resources({{{pool->get_usable_count(load.running_count == 0), inventory_.get_plan(version_id).target_slot_count},
                        {fitting_count, fitting_count + load.running_count},
                        {max_scan_count - load.running_count, max_scan_count}}});
   // Other versions' scans may keep the pair busy, and this version at its reserve, for any length of time.
@@ -257,6 +257,7 @@ void Leader::report_load(wire::LoadReport& report) const {
     encode_load(get_load(version_id), version);
     if (const VersionPool* pool = inventory_.find_pool(version_id)) {
       version.set_bundle_count(static_cast<uint32_t>(pool->get_usable_count(running_batches_.empty())));
+      version.set_triple_count(static_cast<uint32_t>(pool->get_triples().get_ready_count()));
     }
   }
   for (const auto& [batch_id, batch] : running_batches_) {

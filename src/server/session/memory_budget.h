@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <functional>
 #include <utility>
 
 #include "base/ids.h"
@@ -57,10 +58,14 @@ class MemoryBudget {
 
   explicit MemoryBudget(PartyBytes limits) : limits_(limits) {}
 
+  // `hook` runs inside each reserve_bytes(), so that it can free what lives in the free memory.
+  void set_reservation_hook(std::function<void()> hook) { reservation_hook_ = std::move(hook); }
+
   // The caller has checked the free bytes.
   Reservation reserve_bytes(PartyBytes bytes) {
     reserved_[0] += bytes[0];
     reserved_[1] += bytes[1];
+    reservation_hook_();
     return {*this, bytes};
   }
   Reservation reserve_on_both(size_t byte_count) { return reserve_bytes({byte_count, byte_count}); }
@@ -79,6 +84,7 @@ class MemoryBudget {
  private:
   PartyBytes limits_;
   PartyBytes reserved_{};
+  std::function<void()> reservation_hook_ = [] {};
 };
 
 }  // namespace twinfer::server

@@ -55,6 +55,21 @@ Status check_revocation(const SessionContext& session, const std::string& dealer
   return {};
 }
 
+wire::PeerMessage encode_bundle_order(WeightMaskId mask_id, const supply::BundleOrder& order) {
+  wire::PeerMessage message;
+  message.mutable_bundle_order()->set_bundle_id(order.bundle_id.to_bytes());
+  message.mutable_bundle_order()->set_weight_mask_id(mask_id.to_bytes());
+  message.mutable_bundle_order()->set_dealer_name(order.dealer_name);
+  return message;
+}
+
+void drop_bundle_on_both(const SessionContext& session, BundleId bundle_id) {
+  wire::PeerMessage message;
+  message.set_bundle_id_to_drop(bundle_id.to_bytes());
+  session.link.send_control_message(message);
+  session.source.cancel_bundle(bundle_id);
+}
+
 Status request_bundle_half(const SessionContext& session, const WeightMask& mask, const supply::BundleOrder& order,
                            Callback<void(Result<protocol::BundleHalf>)> on_done) {
   return session.source.request_bundle(mask, order,

@@ -22,6 +22,9 @@ Duration get_mask_pacing_duration(const supply::SuppliedModel& model);
 Status open_weight_mask(const SessionContext& session, const WeightMask& mask, Task on_opened, Task on_prepared);
 void release_weight_mask(const SessionContext& session, WeightMaskId id);
 
+wire::PeerMessage encode_bundle_order(WeightMaskId mask_id, const supply::BundleOrder& order);
+// Only the leader calls it.
+void drop_bundle_on_both(const SessionContext& session, BundleId bundle_id);
 // Requests this server's half of a bundle under `mask`.
 Status request_bundle_half(const SessionContext& session, const WeightMask& mask, const supply::BundleOrder& order,
                            Callback<void(Result<protocol::BundleHalf>)> on_done);

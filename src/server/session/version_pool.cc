@@ -18,7 +18,8 @@ VersionPool::VersionPool(const SessionContext& session, SessionModel model, Memo
       model_(std::move(model)),
       memory_(memory),
       selector_(selector),
-      masks_(session, model_, memory) {}
+      masks_(session, model_, memory),
+      triples_(session, model_, memory) {}
 
 VersionPool::~VersionPool() {
   for (const Slot& slot : slots_) {
@@ -67,7 +68,8 @@ std::optional<Error> VersionPool::find_refusal() const {
 
 Result<bool> VersionPool::order_bundle() {
   ServerContext& server = session_.server;
-  MaskState* mask = masks_.find_assignable_mask();
+  const TripleStock::Entry* triples = triples_.find_next_entry();
+  MaskState* mask = triples != nullptr ? triples->mask : masks_.find_assignable_mask();
   if (mask == nullptr) {
     return false;
   }
@@ -80,7 +82,8 @@ Result<bool> VersionPool::order_bundle() {
   const size_t extra_bytes = model_->cost.order_memory_bytes + model_->tiled->scan_memory_bytes;
   std::vector<supply::DealerInfo> dealers = list_dealers();
   std::erase_if(dealers, [&](const supply::DealerInfo& entry) {
-    return refusals_.contains(entry.name) && server.loop.get_time() < refusals_.at(entry.name).retry_time;
+    return (refusals_.contains(entry.name) && server.loop.get_time() < refusals_.at(entry.name).retry_time) ||
+           (triples != nullptr && entry.name != triples->order.dealer_name);
   });
   const supply::DealerInfo* dealer = nullptr;
   for (const Party party : {preferred_party, get_partner(preferred_party)}) {
@@ -94,9 +97,14 @@ Result<bool> VersionPool::order_bundle() {
   }
 
   const protocol::Role leader_role = dealer->role_1_party == Party::kLeader ? protocol::kRole1 : protocol::kRole0;
-  ++mask->assigned_count;
+  const BundleId bundle_id = triples != nullptr ? triples->order.bundle_id : BundleId::generate(server.random);
+  if (triples != nullptr) {
+    triples_.take_next_entry();
+  } else {
+    ++mask->assigned_count;
+  }
   const auto slot =
-      slots_.insert(slots_.end(), Slot{.order = {BundleId::generate(server.random), dealer->name, pacing_duration_},
+      slots_.insert(slots_.end(), Slot{.order = {bundle_id, dealer->name, pacing_duration_},
                                        .mask = mask,
                                        .order_time = server.loop.get_time(),
                                        .due_time = server.loop.get_time() + pacing_duration_,
@@ -104,11 +112,7 @@ Result<bool> VersionPool::order_bundle() {
                                        .reservation = memory_.reserve_bytes(assign_to_parties(half_bytes, leader_role)),
                                        .order_reservation = memory_.reserve_on_both(model_->cost.order_memory_bytes),
                                        .half = std::nullopt});
-  wire::PeerMessage message;
-  message.mutable_bundle_order()->set_bundle_id(slot->order.bundle_id.to_bytes());
-  message.mutable_bundle_order()->set_weight_mask_id(mask->mask.id.to_bytes());
-  message.mutable_bundle_order()->set_dealer_name(dealer->name);
-  session_.link.send_control_message(message);
+  session_.link.send_control_message(encode_bundle_order(mask->mask.id, slot->order));
   const auto store_half = [this, slot](Result<protocol::BundleHalf> half) {
     if (half.is_ok()) {
       slot->half = *std::move(half);
@@ -120,6 +124,14 @@ Result<bool> VersionPool::order_bundle() {
   };
   TWINFER_RETURN_IF_ERROR(request_bundle_half(session_, mask->mask, slot->order, store_half));
   return true;
+}
+
+Result<bool> VersionPool::order_triples() {
+  MaskState* mask = masks_.find_assignable_mask();
+  if (mask != nullptr) {
+    TWINFER_RETURN_IF_ERROR(triples_.order_triples(*mask, pacing_duration_));
+  }
+  return mask != nullptr;
 }
 
 void VersionPool::pace_refill(const admission::OrderPlan& plan) {
@@ -137,6 +149,10 @@ void VersionPool::pace_refill(const admission::OrderPlan& plan) {
 }
 
 bool VersionPool::handle_partner_outcome(BundleId bundle_id, const Status& outcome) {
+  // The follower ends the session if its triples fail.
+  if (outcome.is_ok() && triples_.handle_partner_outcome(bundle_id)) {
+    return true;
+  }
   const auto slot = std::ranges::find(slots_, bundle_id, [](const Slot& entry) { return entry.order.bundle_id; });
   if (slot == slots_.end() || (slot->has_partner_half && outcome.is_ok())) {
     return false;
@@ -216,10 +232,7 @@ bool VersionPool::drop_newest_slot() {
 }
 
 void VersionPool::drop_slot(SlotIterator slot) {
-  wire::PeerMessage message;
-  message.set_bundle_id_to_drop(slot->order.bundle_id.to_bytes());
-  session_.link.send_control_message(message);
-  session_.source.cancel_bundle(slot->order.bundle_id);
+  drop_bundle_on_both(session_, slot->order.bundle_id);
   --slot->mask->assigned_count;
   slots_.erase(slot);
 }
@@ -244,12 +257,12 @@ void VersionPool::finish_scans(WeightMaskId mask_id, size_t scan_count) {
 }
 
 bool VersionPool::is_idle() const {
-  return running_scan_count_ == 0 && masks_.are_all_prepared() &&
+  return running_scan_count_ == 0 && masks_.are_all_prepared() && triples_.get_open_count() == 0 &&
          std::ranges::all_of(slots_, [this](const Slot& slot) { return can_drop(slot); });
 }
 
 void VersionPool::close_pool() {
-  while (drop_newest_slot()) {
+  while (drop_newest_slot() || drop_newest_triples()) {
   }
   masks_.close_all_masks();
 }

@@ -6,7 +6,7 @@
 
 #include "admission/order_plan.h"
 #include "server/session/dealer_selector.h"
-#include "server/session/weight_mask_registry.h"
+#include "server/session/triple_stock.h"
 
 namespace twinfer::server {
 
@@ -32,7 +32,7 @@ class VersionPool {
   // What one more bundle and its scan need.
   size_t get_next_scan_bytes() const {
     return model_->get_minimum_memory_bytes() -
-           (masks_.count_covered_orders() > 0 ? model_->get_mask_memory_bytes() : 0);
+           (masks_.count_covered_orders() + triples_.get_entry_count() > 0 ? model_->get_mask_memory_bytes() : 0);
   }
   // The free memory without which no further scan can start.
   size_t get_required_bytes() const {
@@ -67,10 +67,16 @@ class VersionPool {
   // Proposes weight masks until they cover `target_slot_count` slots and the time for the next opening.
   // Requires fewer slots.
   Status prepare_weight_masks(size_t target_slot_count) {
-    return masks_.cover_orders(target_slot_count - slots_.size());
+    const size_t order_count = target_slot_count - slots_.size();
+    return masks_.cover_orders(order_count - std::min(order_count, triples_.get_entry_count()));
   }
-  // Returns false without a prepared mask, a free dealer or memory.
+  // Uses the oldest ready triples, if there are any. Returns false without a prepared mask, a free dealer or memory.
   Result<bool> order_bundle();
+  // Returns false without a prepared mask. Requires TripleStock::get_order_bytes() of free memory.
+  Result<bool> order_triples();
+  const TripleStock& get_triples() const { return triples_; }
+  // Returns false without ready triples.
+  bool drop_newest_triples() { return triples_.drop_newest_entry(); }
   // Sets the due times of the incomplete bundles and weight masks. Call it before ordering.
   void pace_refill(const admission::OrderPlan& plan);
   // Returns false if the bundle is not in this pool.
@@ -87,7 +93,7 @@ class VersionPool {
 
   // True without a running scan, an unprepared mask, or an order that the source cannot abort.
   bool is_idle() const;
-  // Drops all slots and closes all masks, on both servers. Requires is_idle().
+  // Drops all slots and triples and closes all masks, on both servers. Requires is_idle().
   void close_pool();
 
  private:
@@ -126,6 +132,7 @@ class VersionPool {
   MemoryBudget& memory_;
   DealerSelector& selector_;
   WeightMaskRegistry masks_;
+  TripleStock triples_;
   std::list<Slot> slots_;                    // Oldest first.
   std::map<std::string, Refusal> refusals_;  // By dealer.
   size_t running_scan_count_ = 0;
