@@ -27,7 +27,8 @@ size_t get_target_triple_count(const VersionSupply& version, double demand_fract
     return 0;
   }
   const double fitting_count = kTripleMemoryFraction * static_cast<double>(pool.max_bytes / version.triple_bytes);
-  return static_cast<size_t>(demand_fraction * std::min(static_cast<double>(pool.configured_triple_count), fitting_count));
+  return static_cast<size_t>(demand_fraction *
+                             std::min(static_cast<double>(pool.configured_triple_count), fitting_count));
 }
 
 // Scans that start together wait for the link, and hold their bundles meanwhile. Replacing those at once would raise

@@ -20,7 +20,7 @@ struct VersionSupply {
   VersionState state = VersionState::kActive;
   double demand_scans_per_s = 0;
   size_t slot_bytes = 1;            // The memory of one bundle on one server.
-  size_t triple_bytes = 0;  // The same for its triples alone. 0 with dealers.
+  size_t triple_bytes = 0;          // The same for its triples alone. 0 with dealers.
   size_t transfer_bytes = 0;        // The traffic of one bundle.
   size_t usable_count = 0;          // Complete bundles whose weight mask is open.
   double running_bundle_count = 0;  // What the running scans have not consumed yet.
@@ -36,7 +36,7 @@ struct PoolState {
 struct OrderPlan {
   size_t target_slot_count = 0;
   size_t orderable_slot_count = 0;  // At most `target_slot_count`.
-  size_t target_triple_count = 0;  // Further bundles that have only their triples.
+  size_t target_triple_count = 0;   // Further bundles that have only their triples.
   // The time over which an incomplete bundle may be spread, so that it leaves the network's queues to the scans.
   Duration pacing_duration{};
   // A weight mask may take this much longer for each order that earlier masks still cover. Empty if no mask is urgent.

@@ -20,8 +20,8 @@ struct NodeConfig {
   identity::CredentialFiles credentials;
   ClusterConfig cluster;  // With the node's `address_overrides` applied.
 
-  size_t worker_thread_count = 0;  // 0 selects one per available core.
-  size_t io_thread_count = 0;      // In addition to the workers, which also do I/O.
+  size_t worker_thread_count = 0;               // 0 selects one per available core.
+  size_t io_thread_count = 0;                   // In addition to the workers, which also do I/O.
   size_t memory_limit_bytes = size_t{3} << 30;  // A server's file defaults to get_default_server_memory_bytes().
   size_t max_connection_count = 4096;
   Duration handshake_timeout = std::chrono::seconds(5);
@@ -75,7 +75,8 @@ struct ServerConfig {
   size_t peer_connection_count = 4;  // load_server_config() raises it to what link_rate_mbit_s needs.
   // What the path to the partner carries, with packet headers. 0 turns pacing off.
   double link_rate_mbit_s = kDefaultLinkRateMbitS;
-  // Without dealers, a server's file defaults to kGeneratedPoolBundleCount and to kTriplesPerPoolBundle times the bundles.
+  // Without dealers, a server's file defaults to kGeneratedPoolBundleCount and to kTriplesPerPoolBundle times the
+  // bundles.
   size_t pool_bundle_count = 16;
   size_t pool_triple_count = 0;
   size_t max_running_scan_count = 256;

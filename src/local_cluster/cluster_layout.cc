@@ -17,7 +17,8 @@ using identity::Credentials;
 using identity::Role;
 
 constexpr size_t kHospitalCount = 40;
-// What a pair without dealers needs for ResNet-18. A limit reserves nothing, so many servers with a small model still fit.
+// What a pair without dealers needs for ResNet-18. A limit reserves nothing, so many servers with a small model still
+// fit.
 constexpr size_t kMinServerMemoryBytes = size_t{1536} << 20;
 
 std::string format_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
@@ -262,7 +263,8 @@ class LayoutWriter {
       const size_t byte_count = config::get_default_server_memory_bytes() / (2 * options_.pair_count);
       file.insert("memory_limit_mib", static_cast<int64_t>(std::max(byte_count, kMinServerMemoryBytes) >> 20));
     }
-    TWINFER_RETURN_IF_ERROR(write_node_file(node, organisation, is_server ? Role::kServer : Role::kDealer, std::move(file),
+    TWINFER_RETURN_IF_ERROR(write_node_file(node, organisation, is_server ? Role::kServer : Role::kDealer,
+                                            std::move(file),
                                             is_server ? options_.server_settings : options_.dealer_settings));
     return toml::table{
         {"name", node.name}, {"organisation", organisation}, {"address", format_address(get_listen_port(node.name))}};

@@ -45,8 +45,8 @@ Result<std::shared_ptr<const GenerationPlan>> create_generation_plan(const proto
     cost.bundle_transfer_bytes += get_mean_message_bytes(*job);
     cost.order_memory_bytes += pipeline::get_job_memory_bytes(*job, options);
   }
-  generation.guard_byte_fraction =
-      static_cast<double>(get_mean_message_bytes(guard_bits)) / static_cast<double>(cost.bundle_transfer_bytes + 1);
+  cost.triple_bytes = std::max(generation.layout->count_triple_bytes(protocol::kRole0),
+                               generation.layout->count_triple_bytes(protocol::kRole1));
   return std::make_shared<const GenerationPlan>(std::move(generation));
 }
 

@@ -22,6 +22,7 @@ struct SupplyCost {
   size_t mask_peer_bytes = 0;        // Per weight mask, without F.
   size_t mask_memory_bytes = 0;
   size_t order_memory_bytes = 0;  // While a bundle is generated.
+  size_t triple_bytes = 0;        // Of a bundle that has no pads yet, at the role with more.
 };
 
 // Immutable, and without secrets.
@@ -30,7 +31,6 @@ struct GenerationPlan {
   std::shared_ptr<const TriplePlan> triples;
   std::shared_ptr<const PadPlan> pads;
   SupplyCost cost;
-  double guard_byte_fraction = 0;  // Of a bundle's traffic.
 };
 
 // Requires a plan without dealers. Takes too long for an event loop.

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "server/wire_format.h"
+#include "supply/two_party_source/two_party_source.h"
 
 namespace twinfer::server {
 namespace {
@@ -184,8 +185,8 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
   }
   // The slots take at most half of the memory that the models leave; running scans get the rest.
   const size_t max_bytes = loader_.get_working_bytes() / 2;
-  const std::vector<admission::OrderPlan> plans =
-      admission::plan_orders(supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_, config.pool_triple_count});
+  const std::vector<admission::OrderPlan> plans = admission::plan_orders(
+      supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_, config.pool_triple_count});
   auto plan = plans.begin();
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
@@ -302,8 +303,8 @@ Status BundleInventory::order_triples() {
     }
     VersionPool& pool = *emptiest->pool;
     // Without this margin, the next study would evict the triples at once.
-    const size_t needed_bytes = pool.get_triples().get_order_bytes() +
-                                admission::kStudyScanCount * pool.get_model().tiled->scan_memory_bytes;
+    const size_t needed_bytes =
+        pool.get_triples().get_order_bytes() + admission::kStudyScanCount * pool.get_model().tiled->scan_memory_bytes;
     const auto lacks_memory = [&] { return memory_.get_free_bytes() < get_ready_triple_bytes() + needed_bytes; };
     while (lacks_memory() && count_missing_triples(fullest) < 0 && fullest->pool->drop_newest_triples()) {
     }

@@ -118,8 +118,9 @@ void Follower::report_load(wire::LoadReport& report) const {
     load.set_version_id(model.first.to_bytes());
     load.set_bundle_count(static_cast<uint32_t>(std::ranges::count_if(
         slots_, [&](const auto& slot) { return slot.second.version_id == model.first && slot.second.half; })));
-    load.set_triple_count(static_cast<uint32_t>(std::ranges::count_if(
-        slots_, [&](const auto& slot) { return slot.second.version_id == model.first && slot.second.has_only_triples; })));
+    load.set_triple_count(static_cast<uint32_t>(std::ranges::count_if(slots_, [&](const auto& slot) {
+      return slot.second.version_id == model.first && slot.second.has_only_triples;
+    })));
   }
 }
 
@@ -188,20 +189,19 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
   if (order.has_only_triples()) {
     return order_triples(mask, source_order);
   }
-  return request_bundle_half(session_, mask, source_order,
-                             [this, bundle_id](Result<protocol::BundleHalf> half) {
-                               wire::PeerMessage message;
-                               message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());
-                               if (half.is_ok()) {
-                                 Slot& slot = slots_.at(bundle_id);
-                                 slot.byte_count = count_bytes(*half);
-                                 slot.half = *std::move(half);
-                                 slot.delivery_time = session_.server.loop.get_time();
-                               } else {
-                                 *message.mutable_bundle_outcome()->mutable_error() = encode_error(half.get_error());
-                               }
-                               session_.link.send_control_message(message);
-                             });
+  return request_bundle_half(session_, mask, source_order, [this, bundle_id](Result<protocol::BundleHalf> half) {
+    wire::PeerMessage message;
+    message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());
+    if (half.is_ok()) {
+      Slot& slot = slots_.at(bundle_id);
+      slot.byte_count = count_bytes(*half);
+      slot.half = *std::move(half);
+      slot.delivery_time = session_.server.loop.get_time();
+    } else {
+      *message.mutable_bundle_outcome()->mutable_error() = encode_error(half.get_error());
+    }
+    session_.link.send_control_message(message);
+  });
 }
 
 Status Follower::order_triples(const WeightMask& mask, const supply::BundleOrder& order) {

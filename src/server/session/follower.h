@@ -30,7 +30,7 @@ class Follower final : public SessionRole {
     ModelVersionId version_id;
     std::string dealer_name;
     std::optional<protocol::BundleHalf> half;
-    size_t byte_count = 0;  // Of `half`, or of the triples.
+    size_t byte_count = 0;          // Of `half`, or of the triples.
     bool has_only_triples = false;  // They are complete, and the leader has not ordered the pads.
     TimePoint delivery_time{};
     std::optional<TimePoint> expiry_time;  // Of a revoked `half`.

@@ -71,7 +71,8 @@ Status Leader::update_state(const Status& readiness) {
   // Admission comes before the refill, so it has the first claim on freed memory.
   TWINFER_RETURN_IF_ERROR(admit_attempts());
   TWINFER_RETURN_IF_ERROR(inventory_.refill_pool(count_running_bundle_bytes()));
-  session_.server.metrics.reserved_memory_bytes.Set(static_cast<double>(memory_.get_reserved_bytes(Party::kLeader) + inventory_.get_ready_triple_bytes()));
+  session_.server.metrics.reserved_memory_bytes.Set(
+      static_cast<double>(memory_.get_reserved_bytes(Party::kLeader) + inventory_.get_ready_triple_bytes()));
   return {};
 }
 
@@ -129,9 +130,10 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
     load.backlog = load.scan_time = Duration::zero();
   }
   const size_t fitting_count = inventory_.get_available_bytes(version_id) / pool->get_model().tiled->scan_memory_bytes;
-  load.set_resources({{{pool->get_usable_count(load.running_count == 0), inventory_.get_plan(version_id).target_slot_count},
-                       {fitting_count, fitting_count + load.running_count},
-                       {max_scan_count - load.running_count, max_scan_count}}});
+  load.set_resources(
+      {{{pool->get_usable_count(load.running_count == 0), inventory_.get_plan(version_id).target_slot_count},
+        {fitting_count, fitting_count + load.running_count},
+        {max_scan_count - load.running_count, max_scan_count}}});
   // Other versions' scans may keep the pair busy, and this version at its reserve, for any length of time.
   if (!pool->has_running_scan() && load.slot_count > 0) {
     load.spare_slot_count = std::max(load.spare_slot_count, 1U);

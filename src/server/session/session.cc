@@ -88,6 +88,7 @@ std::unique_ptr<supply::BundleSource> Session::create_source() {
        .engine = engine_,
        .options = server_.pipeline_options,
        .parameters = generation_parameters_,
+       .common_worker_count = std::min(server_.workers.get_thread_count(), partner_worker_count_),
        .party = party,
        .session_id = id_,
        .nonces = nonces_,

@@ -15,11 +15,15 @@ namespace {
 using pipeline::JobId;
 using pipeline::JobKind;
 
-// The pair acts as its own two dealers, so an order's dealer selects the party that has role 1. Each has one order at a
-// time.
+// The pair acts as its own two dealers, so an order's dealer selects the party that has role 1.
 constexpr std::array kDealerNames{"pair, role 1 at the leader", "pair, role 1 at the follower"};
-// The follower may still run the last jobs of the bundles that the leader has finished.
-constexpr size_t kMaxOrderCount = 2 * kDealerNames.size();
+constexpr size_t kMaxOrdersPerRole = 8;
+constexpr size_t kWorkersPerFurtherOrder = 3;
+// Bundles of this size per worker keep it busy during their flights, so further orders would only take memory.
+constexpr size_t kOpenBundleBytesPerWorker = size_t{96} << 20;
+// The follower may still run the last jobs of orders that the leader has finished, and triples have orders of their
+// own.
+constexpr size_t kMaxOrderCount = 3 * kDealerNames.size() * kMaxOrdersPerRole;
 
 class TwoPartySource final : public BundleSource {
  public:
@@ -41,10 +45,20 @@ class TwoPartySource final : public BundleSource {
   }
   size_t get_memory_bytes() const override { return memory_bytes_; }
   std::vector<DealerInfo> get_dealers() const override {
+    protocol::ByRole<size_t> open_counts{};
+    size_t open_bytes = 0;
+    for (const Order& order : orders_) {
+      if (order.has_pads()) {
+        ++open_counts[order.draft->get_role()];
+        open_bytes += order.bundle_bytes;
+      }
+    }
+    const size_t max_count = open_bytes < context_.common_worker_count * kOpenBundleBytesPerWorker
+                                 ? get_max_orders_per_role(context_.common_worker_count)
+                                 : 1;
     std::vector<DealerInfo> dealers;
     for (const Party party : {Party::kLeader, Party::kFollower}) {
-      const bool is_busy = std::ranges::find(orders_, get_role(party), &Order::role) != orders_.end();
-      dealers.push_back({kDealerNames[get_party_index(party)], party, !is_busy});
+      dealers.push_back({kDealerNames[get_party_index(party)], party, open_counts[get_role(party)] < max_count});
     }
     return dealers;
   }
@@ -76,6 +90,78 @@ class TwoPartySource final : public BundleSource {
 
   Status request_bundle(const WeightMask& mask, const BundleOrder& order,
                         Callback<void(Result<protocol::BundleHalf>)> on_done) override {
+    TWINFER_ASSIGN_OR_RETURN(Order* const added, add_order(mask, order));
+    added->on_done = std::move(on_done);
+    added->pads = Progress::kRunning;
+    added->draft->allocate_pads();
+    ot_stream_.request_pads(added->id, added->plan->pads, added->draft, added->due_time, [this, added] {
+      added->pads = Progress::kComplete;
+      start_ready_jobs();
+    });
+    start_ready_jobs();
+    return {};
+  }
+  Status request_triples(const WeightMask& mask, const BundleOrder& order, Task on_done) override {
+    if (stored_triples_.contains(order.bundle_id)) {
+      return make_error(ErrorCode::kProtocolViolation, "the triples of bundle {} are ordered again",
+                        order.bundle_id.to_hex());
+    }
+    TWINFER_ASSIGN_OR_RETURN(Order* const added, add_order(mask, order));
+    added->on_triples = std::move(on_done);
+    start_ready_jobs();
+    return {};
+  }
+  void advance_due_time(const BundleOrder& order, TimePoint due_time) override {
+    const auto entry = std::ranges::find(orders_, order.bundle_id, &Order::id);
+    if (entry == orders_.end()) {
+      return;
+    }
+    ot_stream_.advance_due_time(order.bundle_id, due_time);
+    entry->due_time = std::min(entry->due_time, due_time);
+    context_.engine.advance_job_due_time({JobKind::kTriples, order.bundle_id.bytes}, due_time);
+  }
+  TimePoint get_progress_time(const std::string& /*dealer_name*/) const override { return context_.loop.get_time(); }
+  // The jobs continue, because the partner's do, and because the next bundle needs the pad job's bases.
+  void cancel_bundle(BundleId bundle_id) override {
+    if (const auto order = std::ranges::find(orders_, bundle_id, &Order::id); order != orders_.end()) {
+      order->on_done = nullptr;
+      order->on_triples = nullptr;
+    }
+    stored_triples_.erase(bundle_id);
+  }
+
+ private:
+  enum class Progress { kWaiting, kRunning, kComplete };
+  struct Mask {
+    std::shared_ptr<const DigestedMask> digests;  // Null until the mask's job is complete.
+  };
+  struct Order {
+    BundleId id;
+    WeightMaskId mask_id;
+    std::shared_ptr<const GenerationPlan> plan;
+    size_t bundle_bytes = 0;
+    std::shared_ptr<const Mask> mask;
+    std::shared_ptr<protocol::BundleDraft> draft;
+    TimePoint due_time;
+    Callback<void(Result<protocol::BundleHalf>)> on_done;
+    Task on_triples;                     // Of an order without pads.
+    Progress pads = Progress::kWaiting;  // It stays so in an order of triples.
+    Progress triples = Progress::kWaiting;
+    Progress guard_bits = Progress::kWaiting;
+
+    bool has_pads() const { return pads != Progress::kWaiting; }
+  };
+  struct StoredTriples {
+    WeightMaskId mask_id;
+    std::shared_ptr<protocol::BundleDraft> draft;
+  };
+
+  protocol::Role get_role(Party role_1_party) const {
+    return role_1_party == context_.party ? protocol::kRole1 : protocol::kRole0;
+  }
+
+  // The order takes the bundle's stored triples, if it has any.
+  Result<Order*> add_order(const WeightMask& mask, const BundleOrder& order) {
     const auto* name = std::ranges::find(kDealerNames, order.dealer_name);
     const auto prepared = masks_.find(mask.id);
     if (name == kDealerNames.end() || prepared == masks_.end() || orders_.size() == kMaxOrderCount) {
@@ -88,70 +174,23 @@ class TwoPartySource final : public BundleSource {
                         order.bundle_id.to_hex());
     }
     const protocol::Role role = get_role(static_cast<Party>(name - kDealerNames.begin()));
-    orders_.push_back({.id = order.bundle_id,
-                       .role = role,
-                       .plan = mask.model->generation,
-                       .mask = prepared->second,
-                       .draft = std::make_shared<protocol::BundleDraft>(mask.model->generation->layout, role),
-                       .due_time = context_.loop.get_time() + order.pacing_duration,
-                       .on_done = std::move(on_done)});
-    Order& added = orders_.back();
-    ot_stream_.request_pads(added.id, added.plan->pads, added.draft, get_due_time(added, JobKind::kPads),
-                            [this, &added] {
-                              added.pads = Progress::kComplete;
-                              start_ready_jobs();
-                            });
-    start_ready_jobs();
-    return {};
-  }
-  void advance_due_time(const BundleOrder& order, TimePoint due_time) override {
-    const auto last = std::ranges::find(orders_, order.bundle_id, &Order::id);
-    if (last == orders_.end()) {
-      return;
+    const auto stored = stored_triples_.extract(order.bundle_id);
+    if (stored && (stored.mapped().mask_id != mask.id || stored.mapped().draft->get_role() != role)) {
+      return make_error(ErrorCode::kProtocolViolation, "the triples of bundle {} have another weight mask or dealer",
+                        order.bundle_id.to_hex());
     }
-    // Its pads follow those of the earlier orders.
-    for (auto entry = orders_.begin(); entry != std::next(last); ++entry) {
-      entry->due_time = std::min(entry->due_time, due_time);
-      ot_stream_.advance_due_time(entry->id, get_due_time(*entry, JobKind::kPads));
-      for (const JobKind kind : {JobKind::kTriples, JobKind::kGuardBits}) {
-        context_.engine.advance_job_due_time({kind, entry->id.bytes}, get_due_time(*entry, kind));
-      }
-    }
-  }
-  TimePoint get_progress_time(const std::string& /*dealer_name*/) const override { return context_.loop.get_time(); }
-  // The jobs continue, because the partner's do, and because the next bundle needs the pad job's bases.
-  void cancel_bundle(BundleId bundle_id) override {
-    if (const auto order = std::ranges::find(orders_, bundle_id, &Order::id); order != orders_.end()) {
-      order->on_done = nullptr;
-    }
-  }
-
- private:
-  enum class Progress { kWaiting, kRunning, kComplete };
-  struct Mask {
-    std::shared_ptr<const DigestedMask> digests;  // Null until the mask's job is complete.
-  };
-  struct Order {
-    BundleId id;
-    protocol::Role role = protocol::kRole0;
-    std::shared_ptr<const GenerationPlan> plan;
-    std::shared_ptr<const Mask> mask;
-    std::shared_ptr<protocol::BundleDraft> draft;
-    TimePoint due_time;
-    Callback<void(Result<protocol::BundleHalf>)> on_done;
-    Progress pads = Progress::kRunning;
-    Progress triples = Progress::kWaiting;
-    Progress guard_bits = Progress::kWaiting;
-  };
-
-  protocol::Role get_role(Party role_1_party) const {
-    return role_1_party == context_.party ? protocol::kRole1 : protocol::kRole0;
-  }
-
-  // The pads and the triples leave the guard bits their fraction of the remaining time.
-  TimePoint get_due_time(const Order& order, JobKind kind) const {
-    const double fraction = kind == JobKind::kGuardBits ? 0 : order.plan->guard_byte_fraction;
-    return order.due_time - from_seconds(fraction * to_seconds(order.due_time - context_.loop.get_time()));
+    const std::shared_ptr<const GenerationPlan>& plan = mask.model->generation;
+    return &orders_.emplace_back(Order{.id = order.bundle_id,
+                                       .mask_id = mask.id,
+                                       .plan = plan,
+                                       .bundle_bytes = mask.model->served->plan->cost.bundle_bytes[role],
+                                       .mask = prepared->second,
+                                       .draft = stored
+                                                    ? stored.mapped().draft
+                                                    : std::make_shared<protocol::BundleDraft>(
+                                                          plan->layout, role, protocol::BundleDraft::Pads::kDeferred),
+                                       .due_time = context_.loop.get_time() + order.pacing_duration,
+                                       .triples = stored ? Progress::kComplete : Progress::kWaiting});
   }
 
   // Wiping a mask or a job's state takes milliseconds, which the loop cannot spare.
@@ -182,20 +221,36 @@ class TwoPartySource final : public BundleSource {
   void start_ready_jobs() {
     for (auto entry = orders_.begin(); entry != orders_.end(); ++entry) {
       Order& order = *entry;
+      const protocol::Role role = order.draft->get_role();
       if (order.triples == Progress::kWaiting && order.mask->digests != nullptr) {
         order.triples = Progress::kRunning;
-        run_job({JobKind::kTriples, order.id.bytes}, order.role,
-                std::make_shared<TripleJob>(order.mask->digests, order.role, order.draft, context_.random),
-                get_due_time(order, JobKind::kTriples), [&order] { order.triples = Progress::kComplete; });
+        run_job({JobKind::kTriples, order.id.bytes}, role,
+                std::make_shared<TripleJob>(order.mask->digests, role, order.draft, context_.random), order.due_time,
+                [this, entry] { finish_triples(entry); });
       }
       // No OT is used before its check has passed, which is when the pad job succeeds.
       if (order.guard_bits == Progress::kWaiting && order.pads == Progress::kComplete &&
           order.triples == Progress::kComplete) {
         order.guard_bits = Progress::kRunning;
         const auto job = std::make_shared<GuardBitJob>(order.draft);
-        run_job({JobKind::kGuardBits, order.id.bytes}, order.role, job, get_due_time(order, JobKind::kGuardBits),
+        // It is due at once, so that a bundle that is almost complete waits for no later one.
+        run_job({JobKind::kGuardBits, order.id.bytes}, role, job, TimePoint(),
                 [this, entry, job] { finish_order(entry, job->get_checksums()); });
       }
+    }
+  }
+
+  void finish_triples(std::list<Order>::iterator entry) {
+    entry->triples = Progress::kComplete;
+    if (entry->has_pads()) {
+      return;
+    }
+    Order order = std::move(*entry);
+    orders_.erase(entry);
+    destroy_on_worker(std::move(order.mask));
+    if (order.on_triples) {
+      stored_triples_.emplace(order.id, StoredTriples{order.mask_id, std::move(order.draft)});
+      order.on_triples();
     }
   }
 
@@ -207,7 +262,7 @@ class TwoPartySource final : public BundleSource {
       context_.on_failure(make_error(ErrorCode::kUnavailable, "bundle {} has changed in memory, which may be faulty",
                                      order.id.to_hex()));
     } else if (order.on_done) {
-      order.on_done(protocol::BundleHalf{context_.random.generate_seed(), order.role,
+      order.on_done(protocol::BundleHalf{context_.random.generate_seed(), order.draft->get_role(),
                                          std::move(*order.draft).release_chunks(), std::move(checksums)});
     }
   }
@@ -217,10 +272,15 @@ class TwoPartySource final : public BundleSource {
   OtStream ot_stream_;
   std::map<WeightMaskId, std::shared_ptr<Mask>> masks_;
   std::list<Order> orders_;  // Incomplete, oldest first.
+  std::map<BundleId, StoredTriples> stored_triples_;
   Lifetime lifetime_;
 };
 
 }  // namespace
+
+size_t get_max_orders_per_role(size_t common_worker_count) {
+  return std::min(1 + common_worker_count / kWorkersPerFurtherOrder, kMaxOrdersPerRole);
+}
 
 std::unique_ptr<BundleSource> create_two_party_source(TwoPartyContext context) {
   return std::make_unique<TwoPartySource>(std::move(context));

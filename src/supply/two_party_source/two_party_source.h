@@ -3,6 +3,7 @@
 //   Once per session:      OT bootstrap.
 //   Once per weight mask:  digests.
 //   Per bundle:            pads (after the previous bundle's) and triples (after the digests), then the guard bits.
+//                          The triples may be ordered long before the pads.
 //
 // Generation needs no ledger record, because it uses only fresh randomness, and nothing outlives the session.
 #pragma once
@@ -19,6 +20,7 @@ struct TwoPartyContext {
   pipeline::Engine& engine;
   pipeline::Options options;
   GenerationParameters parameters;
+  size_t common_worker_count = 1;  // Of the server with fewer.
   Party party = Party::kLeader;
   SessionId session_id;
   std::array<std::string, 2> nonces;  // Of the session's handshake, by party.
@@ -28,6 +30,10 @@ struct TwoPartyContext {
   // Called at most once, before `on_failure` or from the destructor, if the partner has failed a check at this server.
   Task on_failed_check;
 };
+
+// The open orders of bundles, per role, that keep the workers busy during the flights of one. As many orders of triples
+// may be open beside them, for both roles together.
+size_t get_max_orders_per_role(size_t common_worker_count);
 
 std::unique_ptr<BundleSource> create_two_party_source(TwoPartyContext context);
 
