@@ -14,7 +14,7 @@ from harness.cluster import Cluster
 from harness.processes import read_cpu_time_s, read_peak_resident_bytes
 from harness.programs import Program
 
-POOL_TIMEOUT_S = 60
+POOL_TIMEOUT_S = 600
 
 
 def read_idle_time_s(cores: Sequence[int]) -> list[float]:

@@ -85,6 +85,7 @@ Scenario generate_scenario(uint64_t seed) {
     scenario.model_kind = generator.draw_element({ModelKind::kResidual, ModelKind::kRandom});
   }
   scenario.server = generate_server_config(generator);
+  scenario.server.pool_triple_count = seed / 2 % 3 * scenario.server.pool_bundle_count;
   scenario.dealer_supply_bundles_per_s = generator.draw_element<double>({0, 0, 0, 10});
 
   scenario.peer_link = {.delay = generator.draw_element<Duration>({100us, 15ms, 15ms}),

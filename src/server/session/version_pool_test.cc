@@ -109,5 +109,55 @@ TEST_F(VersionPoolTest, DealerThatWasSlowOnceGetsItsShareAgain) {
   EXPECT_NEAR(static_cast<double>(get_bundle_count() - initial_count), 10, 2);
 }
 
+class TripleStockTest : public PairFixture {
+ protected:
+  void start_stocking_pair(const std::function<void(config::ServerConfig&)>& configure_server) {
+    model_ = model::testing::build_residual_model(1, 8, 8);
+    start_pair({.dealer_count = 0, .configure_server = [=](config::ServerConfig& config) {
+                  relax_latency_target(config);
+                  config.pool_bundle_count = 4;
+                  config.pool_triple_count = 8;
+                  configure_server(config);
+                }});
+  }
+  size_t count_triples(Party party) {
+    const wire::LoadReport report = harness_->get_server(party).report_load();
+    return report.versions().empty() ? 0 : report.versions(0).triple_count();
+  }
+  bool wait_for_triples(size_t count) {
+    return harness_->get_loop().run_until(
+        [&] { return count_triples(Party::kLeader) == count && count_triples(Party::kFollower) == count; }, 60s);
+  }
+};
+
+TEST_F(TripleStockTest, ABurstUsesTheStockedTriplesAndTheStockFillsAgain) {
+  start_stocking_pair([](config::ServerConfig& config) { config.scans_per_weight_mask = 4096; });
+  ASSERT_TRUE(wait_for_triples(8));
+  EXPECT_EQ(harness_->get_pool_bundle_count(), 4);
+  submit_scans(3, 0s);
+  EXPECT_TRUE(harness_->get_loop().run_until([&] { return count_triples(Party::kLeader) < 8; }, 60s));
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  for (size_t index = 0; index < 12; ++index) {
+    wait_for_capacity(version_id_);
+    submit_scans(1, 0s);
+    ASSERT_TRUE(hospital_->wait_for_answers());
+  }
+  EXPECT_EQ(count_exact_results(), 15);
+  EXPECT_TRUE(wait_for_triples(8));
+}
+
+// The follower ends the session if a mask has more scans than that, and the pool stalls if a stocked triple keeps its
+// mask from serving them.
+TEST_F(TripleStockTest, StockedTriplesCountTowardTheScansOfTheirWeightMask) {
+  start_stocking_pair([](config::ServerConfig& config) { config.scans_per_weight_mask = 7; });
+  ASSERT_TRUE(wait_for_triples(3));
+  for (size_t index = 0; index < 16; ++index) {
+    wait_for_capacity(version_id_);
+    submit_scans(1, 0s);
+    ASSERT_TRUE(hospital_->wait_for_answers());
+  }
+  EXPECT_EQ(count_exact_results(), 16);
+}
+
 }  // namespace
 }  // namespace twinfer::server::testing

@@ -115,6 +115,38 @@ TEST(TwoPartySourceTest, EachHalfHasTheChecksumsOfItsChunks) {
   }
 }
 
+TEST(TwoPartySourceTest, StoredTriplesServeOneBundleOfTheirRole) {
+  SourcePair pair;
+  pair.prepare_masks();
+  size_t triple_frame_count = 0;
+  pair.observe_messages(JobKind::kTriples, [&](uint32_t, Bytes) { ++triple_frame_count; });
+  const BundleOrder order{{}, pair.sources[0]->get_dealers()[0].name};
+  // Returns the frames of triples that the leader sends for the order.
+  const auto run_order = [&](bool has_only_triples) {
+    size_t done_count = 0;
+    for (const size_t index : {0, 1}) {
+      BundleSource& source = *pair.sources[index];
+      const auto count_outcome = [&](auto&&...) { ++done_count; };
+      EXPECT_TRUE((has_only_triples ? source.request_triples(pair.masks[index], order, count_outcome)
+                                    : source.request_bundle(pair.masks[index], order, count_outcome))
+                      .is_ok());
+    }
+    EXPECT_TRUE(pair.engines.run_until([&] { return done_count == 2; }));
+    return std::exchange(triple_frame_count, 0);
+  };
+  const size_t frame_count = run_order(true);
+  EXPECT_GT(frame_count, 0);
+  EXPECT_FALSE(pair.sources[1]->request_triples(pair.masks[1], order, [] {}).is_ok());
+  EXPECT_EQ(run_order(false), 0);
+  EXPECT_EQ(run_order(false), frame_count);
+
+  run_order(true);
+  const Status status = pair.sources[1]->request_bundle(pair.masks[1], {{}, pair.sources[0]->get_dealers()[1].name},
+                                                        [](Result<protocol::BundleHalf>) {});
+  ASSERT_FALSE(status.is_ok());
+  EXPECT_THAT(status.get_error().message, HasSubstr("have another weight mask or dealer"));
+}
+
 TEST(TwoPartySourceTest, EitherNonceOfTheHandshakeChangesTheDigests) {
   std::set<std::string> transcripts;
   for (const Nonces& nonces : {Nonces{"a", "b"}, Nonces{"a", "b"}, Nonces{"c", "b"}, Nonces{"a", "c"}}) {
