@@ -44,6 +44,12 @@ void PairLoad::set_resources(const ResourceLevels& levels) {
   slot_count = static_cast<uint32_t>(std::ranges::min(levels, {}, &ResourceLevel::free_count).free_count);
 }
 
+void PairLoad::set_pool_deficit(const ResourceLevel& pool) {
+  pool_deficit = pool.free_count >= pool.capacity
+                     ? 0
+                     : 1 - static_cast<double>(pool.free_count) / static_cast<double>(pool.capacity);
+}
+
 void PairLoad::add_scans(uint32_t scan_count) {
   backlog += scan_count * scan_time;
   running_count += scan_count;

@@ -29,6 +29,7 @@ struct PairLoad {
   Duration penalty{};
   Duration backlog{};    // The time that the pair needs for the bytes that would go before a new scan's.
   Duration scan_time{};  // What one more scan adds to the backlog.
+  double pool_deficit = 0;  // The fraction of the pool's bundles and triples that is missing.
   uint32_t running_count = 0;
   uint32_t slot_count = 0;        // The scans for which all resources suffice.
   uint32_t spare_slot_count = 0;  // The same without the reserve.
@@ -45,6 +46,7 @@ struct PairLoad {
   // Sets the slots. Requires the fields before them: an idle pair starts one scan of any class
   // on its reserve, and a fast pair needs less reserve.
   void set_resources(const ResourceLevels& levels);
+  void set_pool_deficit(const ResourceLevel& pool);
   // Accounts for scans that the load does not include yet.
   void add_scans(uint32_t scan_count);
 };

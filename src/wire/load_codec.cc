@@ -17,6 +17,7 @@ void encode_load(const admission::PairLoad& load, wire::VersionLoad& message) {
   message.set_is_profile_current(load.is_profile_current);
   message.set_backlog_us(encode_microseconds(load.backlog));
   message.set_scan_time_us(encode_microseconds(load.scan_time));
+  message.set_pool_deficit_per_mille(static_cast<uint32_t>(1000 * load.pool_deficit));
   message.set_slot_count(load.slot_count);
   message.set_spare_slot_count(load.spare_slot_count);
   message.set_scarcest_resource(static_cast<uint32_t>(load.scarcest_resource));
@@ -35,6 +36,7 @@ std::optional<admission::PairLoad> decode_load(const wire::LoadReport& report, M
       .penalty = microseconds(report.penalty_us()),
       .backlog = microseconds(version->backlog_us()),
       .scan_time = microseconds(version->scan_time_us()),
+      .pool_deficit = std::min(version->pool_deficit_per_mille() / 1000.0, 1.0),
       .running_count = report.running_scan_count(),
       .slot_count = version->slot_count(),
       .spare_slot_count = version->spare_slot_count(),

@@ -23,8 +23,6 @@ constexpr size_t kHospitalCount = 40;
 constexpr size_t kFlightCount = 81;
 constexpr Duration kSessionTimeout = 5s;
 constexpr Duration kConnectTime = 125ms;
-// Of pool_bundle_count's default.
-constexpr size_t kActiveSlotCount = 14;
 constexpr size_t kInactiveSlotCount = 2;
 // The part of a scan's latency that scales with a server's CPU time.
 constexpr double kCpuLatencyFraction = 0.2;
@@ -55,7 +53,7 @@ struct Pair {
   OfferAllocator allocator;
   std::deque<Attempt> arrivals;
   std::map<ScanKey, Attempt> scans;
-  std::array<double, 2> bundle_counts{kActiveSlotCount, kInactiveSlotCount};
+  std::array<double, 2> bundle_counts{};
   TimePoint ready_time;
   TimePoint resume_time;
   TimePoint last_scan_time;
@@ -74,6 +72,7 @@ class FleetModel {
       : scenario_(scenario), generator_(seed), random_(seed), pairs_(scenario.pair_count), faults_(scenario.faults) {
     for (PairId id = 0; id < pairs_.size(); ++id) {
       pairs_[id].id = id;
+      pairs_[id].bundle_counts = {static_cast<double>(scenario.mode.slot_count), kInactiveSlotCount};
       pairs_[id].tracker = create_tracker();
       pairs_[id].idle_latency_s = scenario.mode.idle_latency_s * (1 + kCpuLatencyFraction * draw_fraction() / 2) +
                                   kFlightCount * (scenario.round_trip_s - 0.030) / 2;
@@ -232,7 +231,7 @@ class FleetModel {
            static_cast<int>(3 * to_seconds(now_.time_since_epoch()) / scenario_.duration_s) == 1;
   }
   size_t get_slot_count(size_t version_index) const {
-    return version_index == get_active_version() ? kActiveSlotCount : kInactiveSlotCount;
+    return version_index == get_active_version() ? scenario_.mode.slot_count : kInactiveSlotCount;
   }
   ScanCost get_cost(size_t version_index) const {
     return {get_version_id(version_index), scenario_.mode.online_bytes, scenario_.mode.bundle_bytes};
@@ -276,11 +275,11 @@ class FleetModel {
   void submit_studies() {
     const bool is_flooding = now_ >= get_time(scenario_.measure_start_s) && now_ < get_time(scenario_.flood_end_s);
     const double rate = scenario_.scans_per_s + (is_flooding ? scenario_.flood_scans_per_s : 0);
-    constexpr double kMeanStudySize = 2;
-    for (int count = std::poisson_distribution(rate / kMeanStudySize * to_seconds(kStep))(generator_); count > 0;
+    const double mean_study_size = static_cast<double>(1 + scenario_.max_study_scan_count) / 2;
+    for (int count = std::poisson_distribution(rate / mean_study_size * to_seconds(kStep))(generator_); count > 0;
          --count) {
       Gateway& gateway = gateways_[draw_fraction() * rate < scenario_.scans_per_s ? zipf_(generator_) : kHospitalCount];
-      for (size_t scan_count = 1 + generator_() % 3; scan_count > 0; --scan_count) {
+      for (size_t scan_count = 1 + generator_() % scenario_.max_study_scan_count; scan_count > 0; --scan_count) {
         gateway.requests[next_key_] = {.submission_time = now_, .version_index = get_active_version()};
         gateway.router.add_request(next_key_++, get_version_id(get_active_version()), Priority::kLive, now_,
                                    now_ + from_seconds(scenario_.deadline_s));
@@ -306,7 +305,7 @@ class FleetModel {
     } else if (outcome_.refused_count++ == 0) {
       for (const Pair& pair : pairs_) {
         outcome_.pool_fraction_at_refusal +=
-            std::floor(pair.bundle_counts[0]) / static_cast<double>(kActiveSlotCount * pairs_.size());
+            std::floor(pair.bundle_counts[0]) / static_cast<double>(scenario_.mode.slot_count * pairs_.size());
       }
     }
   }
@@ -336,6 +335,7 @@ class FleetModel {
     constexpr ResourceLevel kUnlimited{1000, 1000};
     const ResourceLevel bundles{static_cast<size_t>(pair.bundle_counts[version_index]), get_slot_count(version_index)};
     load.set_resources({bundles, kUnlimited, kUnlimited});
+    load.set_pool_deficit(bundles);
     return load;
   }
 

@@ -19,6 +19,7 @@ struct SupplyMode {
   double bundle_bytes = 0;  // On the pair's link.
   double max_bundles_per_s = 0;
   double session_setup_s = 0;
+  size_t slot_count = 14;  // Of the active version.
 };
 inline constexpr SupplyMode kWithDealers{1.41, 19.1e6, 0, 8, 1};
 inline constexpr SupplyMode kWithoutDealers{1.8, 44e6, 15e6, 2, 5};
@@ -41,8 +42,9 @@ struct FleetScenario {
   double round_trip_s = 0.030;
   // The mean fraction by which hosts and generation slow a scan. Each pair draws it anew at every report.
   double noise_fraction = 0;
-  // Of 40 hospitals with Zipf weights, in studies of 1 to 3 scans.
+  // Of 40 hospitals with Zipf weights, in studies of 1 to `max_study_scan_count` scans.
   double scans_per_s = 20;
+  size_t max_study_scan_count = 3;
   double duration_s = 600;
   double deadline_s = 30;
   // Of one more hospital, from `measure_start_s` to `flood_end_s`.
