@@ -24,6 +24,19 @@ TEST(OrderPlanTest, PoolIsDividedByDemandAndElseAmongTheActiveVersions) {
   EXPECT_THAT(get_targets({{VersionState::kStandby}}), ElementsAre(16));
 }
 
+TEST(OrderPlanTest, TriplesAreDividedByDemandWithinTheirMemory) {
+  const auto get_triple_targets = [](const std::vector<VersionSupply>& versions) {
+    std::vector<size_t> counts;
+    std::ranges::transform(plan_orders(versions, {16, 1000, 0, 32}), std::back_inserter(counts),
+                           &OrderPlan::target_triple_count);
+    return counts;
+  };
+  EXPECT_THAT(get_triple_targets({{.triple_bytes = 1}, {.triple_bytes = 1}}), ElementsAre(16, 16));
+  EXPECT_THAT(get_triple_targets({{.triple_bytes = 100}, {.state = VersionState::kStandby, .triple_bytes = 1}}),
+              ElementsAre(5, 0));
+  EXPECT_THAT(get_triple_targets({{}}), ElementsAre(0));
+}
+
 TEST(OrderPlanTest, PoolGrowsWithTheConsumptionWithinItsMemory) {
   const PoolState busy_pool{16, 1000, 40};
   EXPECT_THAT(get_targets({{}}, busy_pool), ElementsAre(40));

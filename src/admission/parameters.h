@@ -31,6 +31,10 @@ inline constexpr Duration kLagLimit = std::chrono::milliseconds(300);
 // The time constant of a penalty. Values from 2 to 60 s gave equal tails.
 inline constexpr Duration kPenaltyDecayTime = std::chrono::seconds(10);
 
+// What an empty pool adds to a pair's cost, so that of equally busy pairs the fullest gets a scan. Values up to 1 s gave
+// equal rates (journal/deep-pool.md).
+inline constexpr Duration kEmptyPoolCost = kReportInterval;
+
 // The weights of one sample above and below the estimated rate. The estimate doubles within a few samples, and falls
 // over about one scan's latency, so that a short stall does not lower it.
 inline constexpr double kRateIncreaseWeight = 0.25;

@@ -9,7 +9,7 @@ constexpr std::array kPriorities{Priority::kUrgent, Priority::kLive, Priority::k
 constexpr std::array kLivePriorities{Priority::kUrgent, Priority::kLive};
 
 // By how much one more scan on each pair would be slower than on the fastest pair when idle. A pair without a current
-// profile counts as the fastest, and so does one within the resolution of the reports.
+// profile counts as the fastest, and so does one within the resolution of the reports. A pool that is not full adds a little.
 std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
   std::optional<Duration> min_latency;
   for (const PairState& pair : pairs) {
@@ -23,7 +23,8 @@ std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
     const PairLoad load = pair.load.value_or(PairLoad());
     const Duration excess =
         load.penalty + (load.is_profile_current ? load.idle_latency - *min_latency : Duration::zero());
-    costs.push_back(std::max(excess - kReportInterval, Duration::zero()) + load.backlog);
+    costs.push_back(std::max(excess - kReportInterval, Duration::zero()) + load.backlog +
+                    from_seconds(load.pool_deficit * to_seconds(kEmptyPoolCost)));
   }
   return costs;
 }

@@ -134,6 +134,9 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
       {{{pool->get_usable_count(load.running_count == 0), inventory_.get_plan(version_id).target_slot_count},
         {fitting_count, fitting_count + load.running_count},
         {max_scan_count - load.running_count, max_scan_count}}});
+  const admission::OrderPlan& plan = inventory_.get_plan(version_id);
+  load.set_pool_deficit({pool->get_opened_count() + pool->get_triples().get_ready_count(),
+                         plan.target_slot_count + plan.target_triple_count});
   // Other versions' scans may keep the pair busy, and this version at its reserve, for any length of time.
   if (!pool->has_running_scan() && load.slot_count > 0) {
     load.spare_slot_count = std::max(load.spare_slot_count, 1U);
