@@ -9,7 +9,8 @@ constexpr std::array kPriorities{Priority::kUrgent, Priority::kLive, Priority::k
 constexpr std::array kLivePriorities{Priority::kUrgent, Priority::kLive};
 
 // By how much one more scan on each pair would be slower than on the fastest pair when idle. A pair without a current
-// profile counts as the fastest, and so does one within the resolution of the reports. A pool that is not full adds a little.
+// profile counts as the fastest, and so does one within the resolution of the reports. A pool that is not full adds a
+// little.
 std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
   std::optional<Duration> min_latency;
   for (const PairState& pair : pairs) {

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 
 #include "base/check.h"
 #include "protocol/ot_gates/halves.h"
 #include "protocol/tensor_store.h"
+#include "protocol/triples/triple_draft.h"
 #include "ring/elementwise.h"
 
 namespace twinfer::protocol {
@@ -15,23 +17,28 @@ size_t count_record_ot_blocks(const PadRecord& record, Role receiver_role) {
   return record.pads.block_count * record.gate->get_slot_indexes(record.get_side(receiver_role)).size();
 }
 
-void clear_chunk_sizes(const Material& material, Role role, std::vector<size_t>& byte_counts) {
-  if (material.bytes_per_block[role] > 0) {
-    std::fill_n(byte_counts.data() + material.first_chunk_index,
-                ring::divide_rounding_up(material.block_count, material.blocks_per_chunk), 0);
-  }
-}
-
-// The sizes of the chunks and of the guard chunks, with 0 for those of pads.
+// The sizes of the chunks and of the guard chunks, with 0 for those that store_mask() and store_product() do not fill.
 std::array<std::vector<size_t>, 2> list_triple_chunk_sizes(const PairBundleLayout& layout, Role role) {
-  std::array byte_counts{layout.chunk_byte_counts[role], layout.guard_chunk_byte_counts[role]};
-  for (const PadRecord& record : layout.gates) {
-    clear_chunk_sizes(record.pads, role, byte_counts[0]);
+  const std::array all_sizes{&layout.chunk_byte_counts[role], &layout.guard_chunk_byte_counts[role]};
+  std::array sizes{std::vector<size_t>(all_sizes[0]->size()), std::vector<size_t>(all_sizes[1]->size())};
+  const auto add_material = [&](const Material& material, size_t store_index) {
+    if (material.bytes_per_block[role] > 0) {
+      std::copy_n(all_sizes[store_index]->data() + material.first_chunk_index,
+                  ring::divide_rounding_up(material.block_count, material.blocks_per_chunk),
+                  sizes[store_index].data() + material.first_chunk_index);
+    }
+  };
+  for (const OpeningRecord& opening : layout.openings) {
+    add_material(opening.mask, 0);
+  }
+  for (const ProductRecord& product : layout.products) {
+    add_material(product.share, 0);
+    add_material(product.guard_bits.value_or(Material()), 0);
   }
   for (const GuardRecord& guard : layout.guards) {
-    clear_chunk_sizes(guard.ots.pads, role, byte_counts[1]);
+    add_material(guard.guard_bits, 1);
   }
-  return byte_counts;
+  return sizes;
 }
 
 // Packs `values`, which start at the material's block `first_block_index`. The last block is padded with zeros.
@@ -64,6 +71,9 @@ size_t PairBundleLayout::count_ot_blocks(Role receiver_role) const {
   }
   for (const GuardRecord& guard : guards) {
     count += count_record_ot_blocks(guard.ots, receiver_role);
+  }
+  for (const TripleRecord& triple : triples) {
+    count += count_record_ot_blocks(triple.ots, receiver_role);
   }
   return count;
 }
@@ -124,6 +134,10 @@ struct BundleDraft::State {
       guards.push_back({Buffer(block_count * guard.ots.gate->get_state_bytes_per_block(side)),
                         std::vector<uint8_t>(block_count, side)});
       guarded_block_count += block_count;
+    }
+    for (const TripleRecord& triple : layout->triples) {
+      add_ot_ranges(triple.ots, guard_chunks);
+      triples.emplace_back(triple, role, chunks, guard_chunks, checksum);
     }
   }
 
@@ -222,6 +236,7 @@ struct BundleDraft::State {
   ByRole<Direction> directions;    // By receiver.
   std::vector<Guard> guards;
   bool has_allocated_pads = false;
+  std::deque<TripleDraft> triples;
   std::atomic<size_t> missing_block_count = 0;  // Of the masks and products.
   std::atomic<bool> has_checked_pads = false;
   std::atomic<size_t> guarded_block_count = 0;
@@ -326,6 +341,12 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
   });
 }
 
+void BundleDraft::run_triple_round(size_t triple_index, size_t round_index, size_t unit_index, Bytes received,
+                                   MutableBytes message) {
+  TWINFER_CHECK(state_->has_checked_pads);
+  state_->triples[triple_index].run_round(round_index, unit_index, received, message);
+}
+
 void BundleDraft::compute_checksums(ChunkChecksums& checksums) const {
   checksums.add_chunks(state_->chunks.get_chunks());
 }
@@ -339,6 +360,7 @@ std::vector<Buffer> BundleDraft::release_chunks() && {
   TWINFER_CHECK(state->has_checked_pads);
   TWINFER_CHECK(state->missing_block_count == 0);
   TWINFER_CHECK(state->guarded_block_count == 0);
+  TWINFER_CHECK(std::ranges::all_of(state->triples, &TripleDraft::is_complete));
   return std::move(state->chunks).release_chunks();
 }
 
