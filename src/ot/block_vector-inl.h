@@ -9,16 +9,24 @@
 #include <hwy/highway.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
+#include <array>
 #include <memory>
 
 #include "base/check.h"
 #include "ot/block.h"
+
+// An array of vectors stays in registers only if every loop over it is unrolled.
+#define TWINFER_UNROLL _Pragma("GCC unroll 16")
 
 HWY_BEFORE_NAMESPACE();
 namespace twinfer::ot::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
+
+// The lanes of the widest vector, which may lack AES instructions.
+inline constexpr size_t kMaxLaneCount = 1;
 
 // These targets have no AES instructions. The Highway version below documents the methods.
 template <size_t kLanes>
@@ -42,6 +50,11 @@ struct BlockVector {
   BlockVector shift_left() const {
     return {{value.low << kBitCount, value.high << kBitCount}};
   }
+  template <int kBitCount>
+  BlockVector shift_right() const {
+    return {{value.low >> kBitCount, value.high >> kBitCount}};
+  }
+  bool has_zero_word() const { return std::ranges::count(std::bit_cast<std::array<uint32_t, 4>>(value), 0) > 0; }
   BlockVector drop_low_word() const { return {{value.low >> 32 | value.high << 32, value.high >> 32}}; }
   BlockVector swap_halves() const { return {{value.high, value.low}}; }
   BlockVector get_choice_masks() const { return {Block{UINT64_MAX, UINT64_MAX}.multiply_by_bit(value.low & 1)}; }
@@ -87,6 +100,8 @@ class Cipher {
 
 #else
 
+inline constexpr size_t kMaxLaneCount = std::min<size_t>(HWY_MAX_BYTES / sizeof(Block), 4);
+
 // Every method treats the lanes, of one block each, separately.
 template <size_t kLanes>
 struct BlockVector {
@@ -107,6 +122,15 @@ struct BlockVector {
   template <int kBitCount>
   HWY_INLINE BlockVector shift_left() const {
     return {hn::ShiftLeft<kBitCount>(value)};
+  }
+  template <int kBitCount>
+  HWY_INLINE BlockVector shift_right() const {
+    return {hn::ShiftRight<kBitCount>(value)};
+  }
+  // Of 32 bits, in any lane.
+  HWY_INLINE bool has_zero_word() const {
+    const hn::Repartition<uint32_t, Tag> tag;
+    return !hn::AllFalse(tag, hn::Eq(hn::BitCast(tag, value), hn::Zero(tag)));
   }
   // Shifts the whole block right by 32 bits.
   HWY_INLINE BlockVector drop_low_word() const { return {hn::ShiftRightBytes<4>(Tag(), value)}; }
@@ -182,7 +206,7 @@ class Cipher {
     const typename Vector::ByteTag tag;
     round_keys_[0] = key;
     uint64_t round_constant = 0x0000000100000001;
-#pragma GCC unroll 10
+    TWINFER_UNROLL
     for (size_t round = 1; round <= 10; ++round) {
       auto bytes = key.convert_to_bytes();
       const Vector rotated = Vector::convert_from_bytes(hn::TableLookupBytes(bytes, rotation));
@@ -198,15 +222,18 @@ class Cipher {
 
   template <size_t kCount>
   HWY_INLINE void encrypt_vectors(Vector (&states)[kCount]) const {
+    TWINFER_UNROLL
     for (Vector& state : states) {
       state = state ^ round_keys_[0];
     }
-#pragma GCC unroll 9
+    TWINFER_UNROLL
     for (size_t round = 1; round < 10; ++round) {
+      TWINFER_UNROLL
       for (Vector& state : states) {
         state = state.apply_round(round_keys_[round]);
       }
     }
+    TWINFER_UNROLL
     for (Vector& state : states) {
       state = state.apply_last_round(round_keys_[10]);
     }

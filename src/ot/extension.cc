@@ -2,6 +2,8 @@
 
 #include <openssl/crypto.h>
 
+#include <numeric>
+
 #include "ot/message.h"
 
 namespace twinfer::ot {
@@ -30,6 +32,14 @@ CheckSums sum_masks(const Block* cots) {
   return sums;
 }
 
+constexpr size_t kLeavesPerStepSum = 16;
+
+// A group's leaves, their step sums, its syndromes and their choice bits.
+size_t count_working_blocks(const Parameters& parameters) {
+  return parameters.get_group_size() + parameters.get_group_size() / kLeavesPerStepSum +
+         2 * get_syndrome_count(parameters.tree_depth) * kTreesPerGroup;
+}
+
 }  // namespace
 
 std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batch_count) {
@@ -44,114 +54,114 @@ std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batc
   return segment_counts;
 }
 
-Extension::Extension(Base base, BlockArray delta, size_t batch_count)
-    : parameters_(*base.parameters),
-      delta_(std::move(delta)),
+size_t get_segment_working_bytes(const Parameters& parameters) {
+  return count_working_blocks(parameters) * sizeof(Block) + get_segment_message_bytes(parameters) + sizeof(PadBatch);
+}
+
+Extension::Extension(Base& base, const Block* delta, size_t batch_count)
+    : base_(base),
+      parameters_(*base.parameters),
+      delta_(delta),
+      first_iteration_number_(base.reserved_iteration_count),
       batch_count_(batch_count),
-      base_(std::move(base)),
-      public_key_(base_.context.hash_fields(Label::kPublicKey)[0]),
-      cots_{std::move(base_.cots), std::move(base_.next_cots)} {
-  TWINFER_CHECK(cots_[0].size() == parameters_.get_base_size() && cots_[1].size() == cots_[0].size());
-  for (const size_t segment_count : get_segment_counts(parameters_, batch_count)) {
+      public_key_(base.context.hash_fields(Label::kPublicKey)[0]) {
+  const std::vector<size_t> segment_counts = get_segment_counts(parameters_, batch_count);
+  for (const size_t segment_count : segment_counts) {
     iterations_.emplace_back(segment_count);
   }
+  base.reserved_iteration_count += iterations_.size();
+  cot_sums_ = BlockArray(std::reduce(segment_counts.begin(), segment_counts.end()));
+  choice_sums_ = BlockArray(cot_sums_.size());
 }
 
 void Extension::expand_segment(size_t iteration_index, size_t segment_index, std::span<Block> corrections,
                                const PadSink& sink) {
-  Iteration& iteration = iterations_.at(iteration_index);
-  TWINFER_CHECK(iteration_index == 0 || iterations_[iteration_index - 1].segments.is_complete());
-  iteration.segments.start_unit(segment_index);
+  const uint64_t iteration_number = first_iteration_number_ + iteration_index;
+  TWINFER_CHECK(base_.iteration_number == iteration_number && base_.cots.size() == parameters_.get_base_size());
+  Step& iteration = iterations_.at(iteration_index);
+  iteration.start_unit(segment_index);
   const Kernels& kernels = get_kernels();
-  const uint64_t iteration_number = base_.iteration_number + iteration_index;
-  const BlockArray& base_cots = cots_[iteration_index % 2];
   const size_t group_size = parameters_.get_group_size();
   const size_t correction_count = parameters_.get_corrections_per_group();
-  const size_t matrix_blocks_per_group = group_size / kTreesPerGroup * kTapCount * sizeof(uint32_t) / sizeof(Block);
-  BlockArray output_cots(group_size);
+  const size_t first_group_index = segment_index * parameters_.groups_per_segment;
+
+  std::vector<Block> tree_keys(parameters_.groups_per_segment * kTreesPerGroup);
+  kernels.generate_blocks(
+      {public_key_, create_counter(Domain::kTreeKey, iteration_number, first_group_index * kTreesPerGroup)}, tree_keys);
+  BlockArray working_blocks(count_working_blocks(parameters_));
+  TreeGroup trees{.depth = parameters_.tree_depth, .delta = delta_, .step_sums = &working_blocks[group_size]};
+  trees.syndromes = trees.step_sums + group_size / kLeavesPerStepSum;
+  trees.syndrome_choices = trees.syndromes + get_syndrome_count(trees.depth) * kTreesPerGroup;
+  Secret<PadBatch> batch;
 
   Digest transcript = base_.context.hash_fields(Label::kSegment, iteration_number, uint64_t{segment_index});
-  Secret<CheckSums> sums{sum_masks(&base_cots[parameters_.get_mask_offset(segment_index)])};
+  Secret<CheckSums> sums{sum_masks(&base_.cots[parameters_.get_mask_offset(segment_index)])};
   for (size_t index = 0; index < parameters_.groups_per_segment; ++index) {
-    const size_t group_index = segment_index * parameters_.groups_per_segment + index;
+    const size_t group_index = first_group_index + index;
     const bool is_refill = group_index < parameters_.get_base_group_count();
-    const std::span<Block> cots(
-        is_refill ? &cots_[1 - iteration_index % 2][group_index * group_size] : output_cots.data(), group_size);
-
-    TreeGroup trees{.depth = parameters_.tree_depth,
-                    .cots = &base_cots[parameters_.get_tree_offset(segment_index) + index * correction_count],
-                    .corrections = &corrections[index * correction_count],
-                    .leaves = cots.data()};
-    kernels.generate_blocks(
-        {public_key_, create_counter(Domain::kTreeKey, iteration_number, group_index * kTreesPerGroup)}, trees.keys);
-    if (delta_.empty()) {
-      kernels.expand_receiver_trees(trees);
-    } else {
-      kernels.expand_sender_trees(trees, delta_[0]);
-    }
+    trees.keys = &tree_keys[index * kTreesPerGroup];
+    trees.cots = &base_.cots[parameters_.get_tree_offset(segment_index) + index * correction_count];
+    trees.corrections = &corrections[index * correction_count];
+    trees.leaves = is_refill ? &base_.next_cots[group_index * group_size] : working_blocks.data();
+    expand_group(iteration_index, group_index, trees, batch.value, sink);
 
     const Bytes correction_bytes(reinterpret_cast<const uint8_t*>(trees.corrections), correction_count * sizeof(Block));
     transcript = hash_parts({get_bytes(transcript), correction_bytes});
-    const KeyStream matrix{base_.matrix_key,
-                           create_counter(Domain::kMatrix, iteration_number, group_index * matrix_blocks_per_group)};
-    const RowGroup rows{parameters_.log_dimension, matrix, base_cots.data(), transcript[0], cots};
-    const Secret<CheckSums> group_sums{encode_group(iteration_index, group_index, rows, sink)};
+    const Secret<CheckSums> group_sums{kernels.sum_syndromes(trees, transcript[0])};
     sums.value.cot_sum ^= group_sums.value.cot_sum;
     sums.value.choice_sum ^= group_sums.value.choice_sum;
   }
-  iteration.cot_sums[segment_index] = sums.value.cot_sum;
-  iteration.choice_sums[segment_index] = sums.value.choice_sum;
-  if (iteration.segments.complete_unit() && &iteration == &iterations_.back()) {
-    // Wiped here, so that take_next_base() is cheap.
-    explicit_bzero(cots_[iteration_index % 2].data(), base_cots.size() * sizeof(Block));
+  const size_t sum_index = iteration_index * parameters_.max_segment_count + segment_index;
+  cot_sums_[sum_index] = sums.value.cot_sum;
+  choice_sums_[sum_index] = sums.value.choice_sum;
+  if (iteration.complete_unit()) {
+    std::swap(base_.cots, base_.next_cots);
+    if (&iteration == &iterations_.back()) {
+      // The consumed base and the corrections would give the pads again.
+      explicit_bzero(base_.next_cots.data(), base_.next_cots.size() * sizeof(Block));
+    }
+    ++base_.iteration_number;
   }
 }
 
-CheckSums Extension::encode_group(size_t iteration_index, size_t group_index, const RowGroup& rows,
-                                  const PadSink& sink) const {
+void Extension::expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, PadBatch& batch,
+                             const PadSink& sink) const {
   const Kernels& kernels = get_kernels();
+  const uint64_t iteration_number = first_iteration_number_ + iteration_index;
+  const size_t first_matrix_block =
+      (group_index << trees.depth) / RowGroup::kRowsPerMatrixBlock * RowGroup::kMatrixBlockStride;
+  const RowGroup rows{parameters_.log_dimension,
+                      {base_.matrix_key, create_counter(Domain::kMatrix, iteration_number, first_matrix_block)},
+                      base_.cots.data()};
   if (group_index < parameters_.get_base_group_count()) {
-    return kernels.encode_rows(rows, nullptr);
+    kernels.expand_group(trees, rows, nullptr);
+    return;
   }
   std::vector<Block> keys(parameters_.get_batches_per_group());
-  const uint64_t iteration_number = base_.iteration_number + iteration_index;
   kernels.generate_blocks({public_key_, create_counter(Domain::kPadKey, iteration_number, group_index * keys.size())},
                           keys);
   const size_t first_batch_index = iteration_index * get_batches_per_iteration(parameters_) +
                                    (group_index - parameters_.get_base_group_count()) * keys.size();
-  Secret<PadBatch> batch;
-  const auto store_batch = [&](size_t index) {
-    if (first_batch_index + index < batch_count_) {
-      sink.store_batch(first_batch_index + index, batch.value);
-    }
-  };
   const auto get_word_count = [&](size_t index) {
     return first_batch_index + index < batch_count_ ? sink.get_word_count(first_batch_index + index) : 1;
   };
-  const PadOutput pads{keys.data(), delta_.empty() ? nullptr : delta_.data(), &batch.value, get_word_count,
-                       store_batch};
-  return kernels.encode_rows(rows, &pads);
+  const auto store_batch = [&](size_t index) {
+    if (first_batch_index + index < batch_count_) {
+      sink.store_batch(first_batch_index + index, batch);
+    }
+  };
+  const PadOutput pads{keys.data(), &batch, get_word_count, store_batch};
+  kernels.expand_group(trees, rows, &pads);
 }
 
-Digest Extension::hash_cot_sums(size_t iteration_index) {
-  const uint64_t iteration_number = base_.iteration_number + iteration_index;
-  const Secret<Digest> sums_digest{hash_parts({get_array_bytes(iterations_[iteration_index].cot_sums)})};
-  return base_.context.hash_fields(Label::kCheck, iteration_number, sums_digest.value);
+Digest Extension::hash_cot_sums() {
+  const Secret<Digest> sums_digest{hash_parts({get_array_bytes(cot_sums_)})};
+  return base_.context.hash_fields(Label::kCheck, first_iteration_number_, sums_digest.value);
 }
 
-Base Extension::take_next_base() {
-  TWINFER_CHECK(
-      std::ranges::all_of(iterations_, [](const Iteration& iteration) { return iteration.check.is_complete(); }));
-  base_.cots = std::move(cots_[iterations_.size() % 2]);
-  base_.next_cots = std::move(cots_[1 - iterations_.size() % 2]);
-  TWINFER_CHECK(!base_.cots.empty());
-  base_.iteration_number += iterations_.size();
-  return std::move(base_);
-}
-
-ExtensionSender::ExtensionSender(SenderBase base, size_t batch_count, const Seed& seed)
-    : Extension(std::move(static_cast<Base&>(base)), std::move(base.delta), batch_count), seed_(seed) {
-  TWINFER_CHECK(delta_.size() == 1);
+ExtensionSender::ExtensionSender(SenderBase& base, size_t batch_count, const Seed& seed)
+    : Extension(base, base.delta.data(), batch_count), seed_(seed) {
+  TWINFER_CHECK(base.delta.size() == 1);
 }
 
 void ExtensionSender::write_segment(size_t iteration_index, size_t segment_index, MutableBytes message,
@@ -164,23 +174,16 @@ void ExtensionSender::write_segment(size_t iteration_index, size_t segment_index
   write_message(get_array_bytes(corrections), message);
 }
 
-Status ExtensionSender::answer_query(size_t iteration_index, Bytes received, MutableBytes message) {
-  Iteration& iteration = iterations_.at(iteration_index);
-  TWINFER_CHECK(iteration.segments.is_complete());
-  iteration.check.start_unit();
-  TWINFER_RETURN_IF_ERROR(read_message("query", received, get_array_bytes(iteration.choice_sums)));
-  for (size_t index = 0; index < iteration.cot_sums.size(); ++index) {
-    iteration.cot_sums[index] ^= multiply_blocks(iteration.choice_sums[index], delta_[0]);
+Status ExtensionSender::answer_query(Bytes received, MutableBytes message) {
+  TWINFER_CHECK(iterations_.back().is_complete());
+  check_.start_unit();
+  TWINFER_RETURN_IF_ERROR(read_message("query", received, get_array_bytes(choice_sums_)));
+  for (size_t index = 0; index < cot_sums_.size(); ++index) {
+    cot_sums_[index] ^= multiply_blocks(choice_sums_[index], *delta_);
   }
-  write_message(get_bytes(hash_cot_sums(iteration_index)), message);
-  iteration.check.complete_unit();
+  write_message(get_bytes(hash_cot_sums()), message);
   return {};
 }
-
-SenderBase ExtensionSender::take_base() { return {take_next_base(), std::move(delta_)}; }
-
-ExtensionReceiver::ExtensionReceiver(ReceiverBase base, size_t batch_count)
-    : Extension(std::move(base), {}, batch_count) {}
 
 Status ExtensionReceiver::read_segment(size_t iteration_index, size_t segment_index, Bytes received,
                                        const PadSink& sink) {
@@ -190,31 +193,26 @@ Status ExtensionReceiver::read_segment(size_t iteration_index, size_t segment_in
   return {};
 }
 
-void ExtensionReceiver::write_query(size_t iteration_index, MutableBytes message) {
-  Iteration& iteration = iterations_.at(iteration_index);
-  TWINFER_CHECK(iteration.segments.is_complete());
-  TWINFER_CHECK(iteration_index == 0 || iterations_[iteration_index - 1].check.is_complete());
-  iteration.query.start_unit();
-  write_message(get_array_bytes(iteration.choice_sums), message);
-  iteration.query.complete_unit();
+void ExtensionReceiver::write_query(MutableBytes message) {
+  TWINFER_CHECK(iterations_.back().is_complete());
+  query_.start_unit();
+  write_message(get_array_bytes(choice_sums_), message);
+  query_.complete_unit();
 }
 
-Status ExtensionReceiver::verify_answer(size_t iteration_index, Bytes received) {
-  Iteration& iteration = iterations_.at(iteration_index);
-  TWINFER_CHECK(iteration.query.is_complete());
-  iteration.check.start_unit();
+Status ExtensionReceiver::verify_answer(Bytes received) {
+  TWINFER_CHECK(query_.is_complete());
+  check_.start_unit();
+  TWINFER_CHECK(base_.verified_iteration_count == first_iteration_number_);
   Digest answer;
   TWINFER_RETURN_IF_ERROR(read_message("answer", received, get_mutable_bytes(answer)));
-  const Secret<Digest> expected{hash_cot_sums(iteration_index)};
+  const Secret<Digest> expected{hash_cot_sums()};
   if (CRYPTO_memcmp(&answer, &expected.value, sizeof(Digest)) != 0) {
     has_failed_check_ = true;
-    return make_error(ErrorCode::kProtocolViolation, "the partner failed the check of OT iteration {} of a bundle",
-                      iteration_index);
+    return make_error(ErrorCode::kProtocolViolation, "the partner failed the check of a bundle's OTs");
   }
-  iteration.check.complete_unit();
+  base_.verified_iteration_count += iterations_.size();
   return {};
 }
-
-ReceiverBase ExtensionReceiver::take_base() { return {take_next_base()}; }
 
 }  // namespace twinfer::ot

@@ -7,19 +7,22 @@
 //   1. The sender draws each tree's first correction at random. Both add it to the tree's first COT, which gives the
 //      root. The sender sends one correction per level.
 //   2. Both expand the trees and apply the LPN code.
-//   3. Both set transcript = SHA-256(transcript, corrections) and c = G(transcript). The sender adds the sum of c_i q_i
-//      to V. The receiver adds the sum of c_i t_i to W and the sum of c_i b_i to X.
-// Mask COT j enters the same sums with the coefficient x^j. After the last segment:
+//   3. Both set transcript = SHA-256(transcript, corrections) and c = G(transcript). For the trees' syndromes
+//      (kernels.h), the sender adds the sum of c_i q_i to V. The receiver adds the sum of c_i t_i to W and the sum of
+//      c_i b_i to X.
+// Mask COT j enters the same sums with the coefficient x^j. After the extension's last segment:
 //   4. The receiver sends each segment's X.
-//   5. The sender answers H(iteration, all V ^ X delta). The values themselves would reveal delta to a wrong X.
-//   6. The receiver compares the answer with H(iteration, all W).
+//   5. The sender answers H(first iteration, all V ^ X delta). The values themselves would reveal delta to a wrong X.
+//   6. The receiver compares the answer with H(first iteration, all W).
 //
-// New and unaudited: half-trees under Ferret's check; that check on the outputs of the LPN code instead of the leaves,
-// with Fiat-Shamir coefficients per segment; fresh roots, without which equal base keys would repeat pads; and several
-// LPN instances per matrix.
+// New and unaudited: half-trees under Ferret's check; that check on syndromes instead of the leaves, with Fiat-Shamir
+// coefficients per segment; fresh roots, without which equal base keys would repeat pads; and several LPN instances per
+// matrix.
 //
-// Segments of one iteration may run concurrently, after all segments of the previous iteration. They need not wait for
-// its check. Received bytes are untrusted. After an error, destroy the object and the pads.
+// Segments of one iteration may run concurrently, after all segments of the previous iteration, also of an earlier
+// extension. Neither they nor a query wait for a check, because no correction changes a choice bit. The receiver
+// verifies the extensions in order, so a deviating sender learns of one failure at most. Received bytes are untrusted.
+// After an error, destroy the base and the pads of this extension and of all later ones.
 #pragma once
 
 #include <deque>
@@ -31,8 +34,8 @@
 
 namespace twinfer::ot {
 
-// Stores the OTs of one extension. They are unchecked, and nothing may read them, until the receiver has verified every
-// iteration. Both functions are called concurrently, once per batch.
+// Stores the OTs of one extension. They are unchecked, and nothing may read them, until the receiver has verified
+// it. Both functions are called concurrently, once per batch.
 struct PadSink {
   std::function<void(size_t batch_index, const PadBatch& batch)> store_batch;
   // The 32-bit words of each pad, from 1 to kMaxPadWordCount. A pad's first words do not depend on it.
@@ -47,51 +50,45 @@ inline size_t get_segment_message_bytes(const Parameters& parameters) {
   return parameters.get_corrections_per_segment() * sizeof(Block);
 }
 
+// The memory of one call that writes or reads a segment.
+size_t get_segment_working_bytes(const Parameters& parameters);
+
 // The steps that both sides share.
 class Extension {
  protected:
-  struct Iteration {
-    explicit Iteration(size_t segment_count)
-        : segments(segment_count), cot_sums(segment_count), choice_sums(segment_count) {}
-
-    Step segments, query, check;
-    BlockArray cot_sums;     // V or W, per segment.
-    BlockArray choice_sums;  // X, per segment.
-  };
-
-  // `delta` is empty at the receiver.
-  Extension(Base base, BlockArray delta, size_t batch_count);
+  // Reserves the base's next iterations, also while an earlier extension runs. `delta` is null at the receiver.
+  Extension(Base& base, const Block* delta, size_t batch_count);
 
   // At the sender, `corrections` has those of level 0 and receives the others.
   void expand_segment(size_t iteration_index, size_t segment_index, std::span<Block> corrections, const PadSink& sink);
-  Digest hash_cot_sums(size_t iteration_index);
-  // Requires every iteration's check, and consumes the extension.
-  Base take_next_base();
+  Digest hash_cot_sums();
 
+  Base& base_;
   const Parameters& parameters_;
-  BlockArray delta_;
-  std::deque<Iteration> iterations_;
+  const Block* const delta_;
+  const uint64_t first_iteration_number_;
+  std::deque<Step> iterations_;  // Their units are the segments.
+  Step check_;
+  BlockArray cot_sums_;     // V or W, per segment.
+  BlockArray choice_sums_;  // X, per segment.
 
  private:
-  // Leaves the COTs of the next base in `rows.cots`, and stores the pads of any other group.
-  CheckSums encode_group(size_t iteration_index, size_t group_index, const RowGroup& rows, const PadSink& sink) const;
+  // Leaves the COTs of the next base in `trees.leaves`, and stores the pads of any other group.
+  void expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, PadBatch& batch,
+                    const PadSink& sink) const;
 
-  size_t batch_count_;
-  Base base_;  // Without its COTs.
-  Block public_key_;
-  // Iteration i reads the base at i % 2 and writes the other.
-  std::array<BlockArray, 2> cots_;
+  const size_t batch_count_;
+  const Block public_key_;
 };
 
 class ExtensionSender : private Extension {
  public:
-  // `seed` is fresh.
-  ExtensionSender(SenderBase base, size_t batch_count, const Seed& seed);
+  // `base` outlives the extension, and `seed` is fresh.
+  ExtensionSender(SenderBase& base, size_t batch_count, const Seed& seed);
 
   void write_segment(size_t iteration_index, size_t segment_index, MutableBytes message, const PadSink& sink);
-  // `received` has one Block per segment, and `message` is a Digest.
-  Status answer_query(size_t iteration_index, Bytes received, MutableBytes message);
-  SenderBase take_base();
+  // `received` has one Block per segment of the extension, and `message` is a Digest.
+  Status answer_query(Bytes received, MutableBytes message);
 
  private:
   Seed seed_;
@@ -99,18 +96,19 @@ class ExtensionSender : private Extension {
 
 class ExtensionReceiver : private Extension {
  public:
-  ExtensionReceiver(ReceiverBase base, size_t batch_count);
+  // `base` outlives the extension.
+  ExtensionReceiver(ReceiverBase& base, size_t batch_count) : Extension(base, nullptr, batch_count) {}
 
   Status read_segment(size_t iteration_index, size_t segment_index, Bytes received, const PadSink& sink);
-  // Requires that the previous iteration, which made the masks of this query, has passed.
-  void write_query(size_t iteration_index, MutableBytes message);
-  Status verify_answer(size_t iteration_index, Bytes received);
-  ReceiverBase take_base();
+  void write_query(MutableBytes message);
+  // Requires that the base's earlier extensions have passed.
+  Status verify_answer(Bytes received);
 
   // Whether verify_answer() failed in its comparison, which tells the sender something about the noise.
   bool has_failed_check() const { return has_failed_check_; }
 
  private:
+  Step query_;
   std::atomic<bool> has_failed_check_ = false;
 };
 

@@ -43,13 +43,18 @@ Parameters create_minimal_parameters() {
   return parameters;
 }
 
-TEST(ExtensionTest, FerretB11AndB12HaveThePublishedSizes) {
-  const auto list_sizes = [](const Parameters& parameters) {
+TEST(ExtensionTest, TheSetsHaveThePublishedSizes) {
+  const auto list_sizes = [](std::string_view name) {
+    const Parameters& parameters = *find_published_parameters(name);
     const size_t tree_count = parameters.max_segment_count * parameters.groups_per_segment;
     return std::array{tree_count << parameters.tree_depth, parameters.log_dimension, tree_count};
   };
-  EXPECT_THAT(list_sizes(get_ferret_b11_parameters()), ElementsAre(7782400, 18, 3800));
-  EXPECT_THAT(list_sizes(get_ferret_b12_parameters()), ElementsAre(16793600, 19, 4100));
+  EXPECT_THAT(list_sizes("ferret_b9"), ElementsAre(1228800, 16, 2400));
+  EXPECT_THAT(list_sizes("ferret_b10"), ElementsAre(2867200, 17, 2800));
+  EXPECT_THAT(list_sizes("ferret_b11"), ElementsAre(7782400, 18, 3800));
+  EXPECT_THAT(list_sizes("ferret_b12"), ElementsAre(16793600, 19, 4100));
+  EXPECT_EQ(list_published_parameters().size(), 4U);
+  EXPECT_EQ(find_published_parameters("test"), nullptr);
 }
 
 TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {
@@ -58,11 +63,12 @@ TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {
   EXPECT_THAT(get_segment_counts(kParameters, 29), ElementsAre(2));
   EXPECT_THAT(get_segment_counts(kParameters, kBatchesPerIteration), ElementsAre(4));
   EXPECT_THAT(get_segment_counts(kParameters, 2 * kBatchesPerIteration + 1), ElementsAre(4, 4, 1));
-  EXPECT_THAT(get_segment_counts(get_ferret_b12_parameters(), 1), ElementsAre(30));
+  EXPECT_THAT(get_segment_counts(get_ferret_b12_parameters(), 1), ElementsAre(8));
 }
 
-// Compares every message and pad of consecutive extensions with the reference, which uses nothing twice.
-void expect_reference_values(const Parameters& parameters, std::initializer_list<size_t> batch_counts) {
+// Compares every message and pad of consecutive extensions with the reference, which uses nothing twice. Returns
+// the number of redrawn rows.
+size_t expect_reference_values(const Parameters& parameters, std::initializer_list<size_t> batch_counts) {
   BasePair bases = *run_bootstrap(1, keep_message, parameters);
   ReferenceSender reference(bases.sender);
   std::vector<Block> cot_sums;
@@ -83,19 +89,22 @@ void expect_reference_values(const Parameters& parameters, std::initializer_list
     RecordedPads pads(batch_count);
     bases = *run_extension(std::move(bases), pads, compare_message);
     EXPECT_EQ(pads.count_invalid_ots(), 0U);
+    size_t wrong_count = 0;
     for (size_t index = 0; index < batch_count * kBatchOtCount; ++index) {
       const PadBatch& sent = *pads.sent[index / kBatchOtCount];
-      ASSERT_EQ(sent.word_count, RecordedPads::get_word_count(index / kBatchOtCount));
+      wrong_count += sent.word_count != RecordedPads::get_word_count(index / kBatchOtCount);
       for (const size_t choice : {0, 1}) {
         const auto words = std::bit_cast<std::array<uint32_t, kMaxPadWordCount>>(reference.pads[index][choice]);
         for (size_t word_index = 0; word_index < sent.word_count; ++word_index) {
-          ASSERT_EQ(sent.pads[choice][word_index * kBatchOtCount + index % kBatchOtCount], words[word_index]);
+          wrong_count += sent.pads[choice][word_index * kBatchOtCount + index % kBatchOtCount] != words[word_index];
         }
       }
     }
+    EXPECT_EQ(wrong_count, 0U);
     reference.pads.clear();
   }
   EXPECT_FALSE(reference.has_reuse);
+  return reference.redrawn_row_count;
 }
 
 TEST(ExtensionTest, EqualsTheReferenceOverSeveralBundles) {
@@ -106,6 +115,23 @@ TEST(ExtensionTest, EqualsTheReferenceOnEveryTarget) {
   Parameters parameters = create_minimal_parameters();
   parameters.max_segment_count = 3;
   ring::testing::for_each_target([&] { expect_reference_values(parameters, {7, 1}); });
+}
+
+// A tap of over 12 bits joins two words, and the deepest published trees have 78 syndromes.
+TEST(ExtensionTest, EqualsTheReferenceWithWideTapsAndDeepTrees) {
+  Parameters parameters = kParameters;
+  parameters.log_dimension = 14;
+  parameters.tree_depth = 12;
+  parameters.groups_per_segment = 6;
+  parameters.max_segment_count = 1;
+  expect_reference_values(parameters, {3});
+}
+
+// With four entries in the table, an eighth of the rows would be zero.
+TEST(ExtensionTest, RowsWhoseTapsCancelAreDrawnAgain) {
+  Parameters parameters = create_minimal_parameters();
+  parameters.log_dimension = 2;
+  ring::testing::for_each_target([&] { EXPECT_GT(expect_reference_values(parameters, {1, 1}), 32U); });
 }
 
 // A change of these digests makes servers of different releases refuse each other.
@@ -165,15 +191,15 @@ TEST(ExtensionTest, CorruptedTreesPassOnlyIfTheyGuessTheirNoiseBits) {
           std::ranges::all_of(std::span(&bases.receiver.cots[parameters.get_tree_offset(0)], guess_count),
                               [](const Block& cot) { return cot.get_bit(0) == 1; });
       ReferenceSender sender(bases.sender);
-      ExtensionReceiver receiver(std::move(bases.receiver), 1);
+      ExtensionReceiver receiver(bases.receiver, 1);
       const auto segment =
           sender.expand_segment(std::vector<Block>(parameters.get_corrections_per_segment()), guess_count);
       const Bytes message(reinterpret_cast<const uint8_t*>(segment.corrections.data()),
                           get_segment_message_bytes(parameters));
       ASSERT_TRUE(receiver.read_segment(0, 0, message, {[](size_t, const PadBatch&) {}}).is_ok());
       Block query;
-      receiver.write_query(0, get_mutable_bytes(query));
-      const Status status = receiver.verify_answer(0, get_bytes(sender.answer_query({segment.cot_sum}, {&query, 1})));
+      receiver.write_query(get_mutable_bytes(query));
+      const Status status = receiver.verify_answer(get_bytes(sender.answer_query({segment.cot_sum}, {&query, 1})));
       EXPECT_EQ(status.is_ok(), is_guess_right);
       EXPECT_EQ(receiver.has_failed_check(), !is_guess_right);
       pass_counts[guess_count] += status.is_ok();
@@ -185,18 +211,19 @@ TEST(ExtensionTest, CorruptedTreesPassOnlyIfTheyGuessTheirNoiseBits) {
   }
 }
 
-TEST(ExtensionTest, RandomCorrectionsAreRejectedAndChangeNoChoiceBit) {
-  RecordedPads honest(kBatchesPerIteration);
+// So a query, which depends only on choice bits and on public coefficients, need not wait for an earlier check.
+TEST(ExtensionTest, RandomCorrectionsAreRejectedAndChangeNoChoiceBitOfAnyIteration) {
+  RecordedPads honest(3 * kBatchesPerIteration);
   ASSERT_TRUE(run_extension(*run_bootstrap(1), honest).is_ok());
-  RecordedPads corrupted(kBatchesPerIteration);
+  RecordedPads corrupted(3 * kBatchesPerIteration);
   twinfer::testing::SeededRandom random(1);
   const auto outcome = run_extension(*run_bootstrap(1), corrupted, [&](MessageKind kind, size_t, MutableBytes message) {
     if (kind == MessageKind::kSegment) {
       random.fill_bytes(message);
     }
   });
-  EXPECT_THAT(get_violation(outcome), HasSubstr("failed the check of OT iteration 0"));
-  for (size_t index = 0; index < kBatchesPerIteration; ++index) {
+  EXPECT_THAT(get_violation(outcome), HasSubstr("failed the check of a bundle's OTs"));
+  for (size_t index = 0; index < honest.received.size(); ++index) {
     EXPECT_EQ(corrupted.received[index]->choices, honest.received[index]->choices);
   }
 }
@@ -216,7 +243,7 @@ TEST(ExtensionTest, OneFlippedBitOfAnyCorrectionIsRejected) {
   }
 }
 
-// A check of the leaves, before the LPN code, would accept the table's errors, which then multiply.
+// A check of the trees alone would accept the table's errors, which then multiply.
 TEST(ExtensionTest, OneFlippedBitOfTheBaseIsRejected) {
   for (size_t index = 0; index < kParameters.get_mask_offset(kParameters.max_segment_count); index += 23) {
     BasePair bases = *run_bootstrap(index);
@@ -311,32 +338,32 @@ TEST(ExtensionTest, RefusesMessagesOfOtherSizes) {
   }
 }
 
-// Queries of repeated runs on one base would reveal its choice bits.
-TEST(ExtensionDeathTest, ABaseServesOneRunOfEachStep) {
+// Queries of repeated runs on one base would reveal its choice bits. A verification after a failed one would reveal
+// more of the noise, and would accept pads from a corrupted base.
+TEST(ExtensionDeathTest, ABaseServesOneRunOfEachStepInOrder) {
   BasePair bases = *run_bootstrap(1);
-  ExtensionReceiver receiver(std::move(bases.receiver), kBatchesPerIteration + 1);
-  // NOLINTNEXTLINE(bugprone-use-after-move)
-  TWINFER_EXPECT_FAILED_CHECK(ExtensionReceiver(std::move(bases.receiver), 1), "get_base_size");
-  TWINFER_EXPECT_FAILED_CHECK(receiver.take_base(), "check.is_complete");
-
+  ExtensionReceiver receiver(bases.receiver, kBatchesPerIteration + 1);
+  ExtensionReceiver next_receiver(bases.receiver, 1);
   const std::vector<uint8_t> corrections(get_segment_message_bytes(kParameters));
   const PadSink sink{[](size_t, const PadBatch&) {}};
-  std::array<Block, 4> query;
+  std::array<Block, 5> query;
   for (size_t index = 0; index < query.size(); ++index) {
-    TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(0, get_mutable_bytes(query)), "segments.is_complete");
-    ASSERT_TRUE(receiver.read_segment(0, index, corrections, sink).is_ok());
+    TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(get_mutable_bytes(query)), "is_complete");
+    TWINFER_EXPECT_FAILED_CHECK(next_receiver.read_segment(0, 0, corrections, sink), "iteration_number");
+    ASSERT_TRUE(receiver.read_segment(index / 4, index % 4, corrections, sink).is_ok());
+    TWINFER_EXPECT_FAILED_CHECK(receiver.read_segment(0, 0, corrections, sink),
+                                index < 3 ? "is_started_" : "iteration_number");
   }
-  TWINFER_EXPECT_FAILED_CHECK(receiver.read_segment(0, 0, corrections, sink), "is_started_");
-  receiver.write_query(0, get_mutable_bytes(query));
-  TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(0, get_mutable_bytes(query)), "is_started_");
+  TWINFER_EXPECT_FAILED_CHECK(receiver.verify_answer(get_bytes(Digest{})), "query_.is_complete");
+  receiver.write_query(get_mutable_bytes(query));
+  TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(get_mutable_bytes(query)), "is_started_");
 
-  ASSERT_TRUE(receiver.read_segment(1, 0, corrections, sink).is_ok());
-  TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(1, get_mutable_bytes(query[0])), "check.is_complete");
-  EXPECT_THAT(receiver.verify_answer(0, get_bytes(Digest{})),
-              IsError(ErrorCode::kProtocolViolation, "failed the check"));
-  TWINFER_EXPECT_FAILED_CHECK(receiver.verify_answer(0, get_bytes(Digest{})), "is_started_");
-  TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(1, get_mutable_bytes(query[0])), "check.is_complete");
-  TWINFER_EXPECT_FAILED_CHECK(receiver.take_base(), "check.is_complete");
+  ASSERT_TRUE(next_receiver.read_segment(0, 0, corrections, sink).is_ok());
+  next_receiver.write_query(get_mutable_bytes(query[0]));
+  TWINFER_EXPECT_FAILED_CHECK(next_receiver.verify_answer(get_bytes(Digest{})), "verified_iteration_count");
+  EXPECT_THAT(receiver.verify_answer(get_bytes(Digest{})), IsError(ErrorCode::kProtocolViolation, "failed the check"));
+  TWINFER_EXPECT_FAILED_CHECK(receiver.verify_answer(get_bytes(Digest{})), "is_started_");
+  TWINFER_EXPECT_FAILED_CHECK(next_receiver.verify_answer(get_bytes(Digest{})), "verified_iteration_count");
 }
 
 }  // namespace

@@ -9,13 +9,10 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "ot/block_vector-inl.h"
+#include "ot/tree_expansion-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace twinfer::ot::HWY_NAMESPACE {
-
-// Independent vectors per AES round, which cover the round's latency.
-constexpr size_t kUnrollCount = 8;
 
 template <typename Vector>
 HWY_INLINE Block sum_lanes(Vector vector) {
@@ -39,6 +36,7 @@ class StreamReader {
   template <size_t kCount>
   HWY_INLINE void read_vectors(Vector (&vectors)[kCount]) {
     const Vector increment = Vector::broadcast_block({Vector::kLaneCount, 0});
+    TWINFER_UNROLL
     for (Vector& vector : vectors) {
       vector = counters_;
       counters_ = counters_ + increment;
@@ -118,308 +116,350 @@ Block sum_products(std::span<const Block> left, std::span<const Block> right) {
   return sum.reduce_sum() ^ remainder.reduce_sum();
 }
 
-// Replaces each x by AES(s(x)) ^ s(x), which is circular correlation robust.
-template <typename Vector, size_t kCount>
-HWY_INLINE void hash_vectors(const Cipher<Vector>& cipher, Vector (&vectors)[kCount]) {
-  const Vector high_mask = Vector::broadcast_block({0, UINT64_MAX});
-  Vector inputs[kCount];
-  for (size_t index = 0; index < kCount; ++index) {
-    vectors[index] = inputs[index] = vectors[index].swap_halves() ^ (vectors[index] & high_mask);
-  }
-  cipher.encrypt_vectors(vectors);
-  for (size_t index = 0; index < kCount; ++index) {
-    vectors[index] = vectors[index] ^ inputs[index];
-  }
-}
-
-// The trees of a group that fit one vector. Node j of a level of n nodes has the children j and n + j.
-//
-// The receiver's node on the punctured path is the sender's XOR delta. Both of its children are then wrong by one
-// value, which the level's correction reveals. Adding it by index would leak the path through the cache, so the next
-// pass over the nodes adds it under a mask.
-template <typename Vector, bool kIsSender>
-class TreeExpansion {
- public:
-  HWY_INLINE TreeExpansion(const TreeGroup& trees, size_t first_tree)
-      : cipher_(Vector::load_blocks(&trees.keys[first_tree])),
-        cots_(trees.cots + first_tree),
-        corrections_(trees.corrections + first_tree),
-        nodes_(trees.leaves + first_tree) {}
-
-  // The receiver passes zero for `delta`.
-  HWY_INLINE void expand_trees(size_t depth, const Block& delta) {
-    const Vector root = load_value(cots_, 0) ^ clear_choices(load_value(corrections_, 0));
-    store_value(root, nodes_, 0);
-    store_value(root ^ Vector::broadcast_block(delta), nodes_, 1);
-    descend_path(root, 1);
-    for (size_t level = 1; level < depth; ++level) {
-      const size_t node_count = size_t{1} << level;
-      const Vector left_sum = node_count < kUnrollCount * 2     ? expand_level<2>(node_count)
-                              : kIsSender && level + 1 == depth ? expand_level<kUnrollCount, true>(node_count)
-                                                                : expand_level<kUnrollCount>(node_count);
-      const Vector cot = load_value(cots_, level);
-      if constexpr (kIsSender) {
-        store_value(left_sum ^ cot, corrections_, level);
-      } else {
-        error_ = left_sum ^ cot ^ load_value(corrections_, level);
-        descend_path(cot, node_count);
-      }
-    }
-    if constexpr (!kIsSender) {
-      add_noise(size_t{1} << depth);
-    }
-  }
-
- private:
-  static HWY_INLINE Vector clear_choices(Vector value) {
-    return value & Vector::broadcast_block({~uint64_t{1}, UINT64_MAX});
-  }
-  static HWY_INLINE Vector broadcast_index(uint64_t index) { return Vector::broadcast_block({index, index}); }
-  static HWY_INLINE Vector load_value(const Block* values, size_t index) {
-    return Vector::load_blocks(values + index * kTreesPerGroup);
-  }
-  static HWY_INLINE void store_value(Vector value, Block* values, size_t index) {
-    value.store_blocks(values + index * kTreesPerGroup);
-  }
-
-  // The punctured path continues to the left child if the choice bit of `cot` is 1.
-  HWY_INLINE void descend_path(Vector cot, size_t node_count) {
-    const Vector offset = broadcast_index(node_count);
-    parent_indices_ = punctured_indices_;
-    punctured_indices_ = punctured_indices_ ^ offset ^ (offset & cot.get_choice_masks());
-  }
-
-  // `indices` holds `index`, and `parent_mask` reduces it to the parent's index.
-  HWY_INLINE Vector load_node(size_t index, Vector indices, Vector parent_mask) const {
-    const Vector node = load_value(nodes_, index);
-    return kIsSender ? node : node ^ error_.keep_if_equal(indices & parent_mask, parent_indices_);
-  }
-
-  HWY_INLINE void add_noise(size_t leaf_count) const {
-    const Vector noise_bit = Vector::broadcast_block({1, 0});
-    Vector indices = broadcast_index(0);
-    for (size_t index = 0; index < leaf_count; ++index) {
-      const Vector leaf = clear_choices(load_node(index, indices, broadcast_index(leaf_count / 2 - 1)));
-      store_value(leaf ^ noise_bit.keep_if_equal(indices, punctured_indices_), nodes_, index);
-      indices = indices + broadcast_index(1);
-    }
-  }
-
-  // Returns the sum of the left children.
-  template <size_t kCount, bool kClearsChoices = false>
-  HWY_INLINE Vector expand_level(size_t node_count) const {
-    const Vector parent_mask = broadcast_index(node_count / 2 - 1);
-    Vector indices = broadcast_index(0);
-    Vector left_sum = indices;
-    for (size_t first = 0; first < node_count; first += kCount) {
-      Vector parents[kCount];
-      Vector children[kCount];
-      for (size_t index = 0; index < kCount; ++index) {
-        children[index] = parents[index] = load_node(first + index, indices, parent_mask);
-        indices = indices + broadcast_index(1);
-      }
-      hash_vectors(cipher_, children);
-      for (size_t index = 0; index < kCount; ++index) {
-        const Vector right = children[index] ^ parents[index];
-        store_value(kClearsChoices ? clear_choices(children[index]) : children[index], nodes_, first + index);
-        store_value(kClearsChoices ? clear_choices(right) : right, nodes_, node_count + first + index);
-        left_sum = left_sum ^ children[index];
-      }
-    }
-    return left_sum;
-  }
-
-  const Cipher<Vector> cipher_;
-  const Block* const cots_;
-  Block* const corrections_;
-  Block* const nodes_;
-  Vector punctured_indices_ = broadcast_index(0);
-  Vector parent_indices_ = broadcast_index(0);  // Of the punctured nodes.
-  Vector error_ = broadcast_index(0);           // Of both children of those parents.
-};
-
-template <typename Vector, bool kIsSender>
-HWY_FLATTEN void expand_trees(const TreeGroup& trees, const Block& delta) {
-  for (size_t first_tree = 0; first_tree < kTreesPerGroup; first_tree += Vector::kLaneCount) {
-    TreeExpansion<Vector, kIsSender>(trees, first_tree).expand_trees(trees.depth, delta);
-  }
-}
-
 template <typename Vector>
-void expand_receiver_trees(const TreeGroup& trees) {
-  expand_trees<Vector, false>(trees, {});
-}
-
-// Applies the LPN code to consecutive rows, and prefetches the table's entries for later ones.
-template <typename Vector>
-class RowEncoder {
- public:
-  // The COTs of one call of encode_unit().
-  static constexpr size_t kUnitSize = kUnrollCount * Vector::kLaneCount;
-
-  HWY_INLINE explicit RowEncoder(const RowGroup& rows)
-      : reader_(rows.matrix), table_(&rows.table->low), leaves_(&rows.cots.data()->low) {
-    const uint64_t mask = ((uint64_t{1} << rows.log_dimension) - 1) * 0x0000000100000001;
-    tap_mask_ = Vector::broadcast_block({mask, mask});
-    generate_offsets();
-  }
-
-  // `first_index` is 0 in the first call, and rises by kUnitSize.
-  HWY_INLINE void encode_unit(size_t first_index, Block* cots) {
-    if (first_index % kStepSize == 0) {
-      for (size_t index = 0; index < kStepTapCount; index += kTapsPerVector) {
-        hwy::CopyBytes<sizeof(Vector)>(&offsets_[kStepTapCount + index], &offsets_[index]);
-      }
-      generate_offsets();
-    }
-    const hn::CappedTag<uint64_t, kRowWordCount> tag;
-    const uint32_t* offsets = &offsets_[first_index % kStepSize / kTreesPerGroup * kTapCount];
-#pragma GCC unroll 8
-    for (size_t first_word = 0; first_word < 2 * kUnitSize; first_word += kRowWordCount, offsets += kTapCount) {
-      for (size_t tap = 0; tap < kTapCount; ++tap) {
-        __builtin_prefetch(table_ + offsets[kStepTapCount + tap]);
-      }
-      for (size_t word = 0; word < kRowWordCount; word += hn::Lanes(tag)) {
-        auto sum = hn::LoadU(tag, leaves_ + 2 * first_index + first_word + word);
-        for (size_t tap = 0; tap < kTapCount; ++tap) {
-          sum = hn::Xor(sum, hn::LoadU(tag, table_ + offsets[tap] + word));
-        }
-        hn::StoreU(sum, tag, &cots->low + first_word + word);
-      }
-    }
-  }
-
- private:
-  static constexpr size_t kRowWordCount = 2 * kTreesPerGroup;
-  // A step's taps are generated together. Its size is also the prefetch distance.
-  static constexpr size_t kStepRowCount = 16;
-  static constexpr size_t kStepSize = kStepRowCount * kTreesPerGroup;
-  static constexpr size_t kStepTapCount = kStepRowCount * kTapCount;
-  static constexpr size_t kTapsPerVector = sizeof(Vector) / sizeof(uint32_t);
-
-  HWY_INLINE void generate_offsets() {
-    for (size_t first = 0; first < kStepTapCount; first += kTapCount * kTapsPerVector) {
-      Vector vectors[kTapCount];
-      reader_.read_vectors(vectors);
-      for (size_t index = 0; index < kTapCount; ++index) {
-        const Vector offsets = (vectors[index] & tap_mask_).template shift_left<std::countr_zero(kRowWordCount)>();
-        std::memcpy(&offsets_[kStepTapCount + first + index * kTapsPerVector], &offsets, sizeof(offsets));
-      }
-    }
-  }
-
-  // The taps of this step and of the next, in 64-bit words of the table.
-  HWY_ALIGN uint32_t offsets_[2 * kStepTapCount];
-  StreamReader<Vector> reader_;
-  Vector tap_mask_;
-  const uint64_t* table_;
-  const uint64_t* leaves_;
-};
-
-enum class Output { kCots, kSenderPads, kReceiverPads };
-
-template <typename Vector>
-HWY_INLINE void store_low_words(const Vector (&vectors)[kUnrollCount], uint32_t* words) {
-  for (size_t index = 0; index < kUnrollCount; index += 4) {
-    Vector::store_low_words(&vectors[index], words + index * Vector::kLaneCount);
-  }
-}
-
-// Overwrites `hashes`.
-template <typename Vector>
-HWY_INLINE void store_pads(Vector (&hashes)[kUnrollCount], size_t word_count, uint32_t* words) {
-  store_low_words(hashes, words);
-  for (size_t word_index = 1; word_index < word_count; ++word_index) {
-    for (Vector& hash : hashes) {
-      hash = hash.drop_low_word();
-    }
-    store_low_words(hashes, words + word_index * kBatchOtCount);
-  }
-}
-
-// Writes the OTs from `first_index` on of the batch, and overwrites `cots`.
-template <typename Vector, bool kIsSender>
-HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, Vector (&cots)[kUnrollCount], const PadOutput& output,
-                          size_t first_index) {
-  Vector others[kUnrollCount];
-  for (size_t index = 0; index < kUnrollCount; ++index) {
-    others[index] = kIsSender ? cots[index] ^ Vector::broadcast_block(*output.delta)
-                              : cots[index] & Vector::broadcast_block({1, 0});
-  }
-  hash_vectors(cipher, cots);
-  store_pads(cots, output.batch->word_count, &output.batch->pads[0][first_index]);
-  if constexpr (kIsSender) {
-    hash_vectors(cipher, others);
-    store_pads(others, output.batch->word_count, &output.batch->pads[1][first_index]);
-  } else {
-    store_low_words(others, &output.batch->choices[first_index]);
-  }
-}
-
-// The table exceeds the L2 cache, so the rows wait for loads. The check and the hash run between them, on the COTs of
-// the previous unit. See journal/ot-kernels.md.
-template <typename Vector, Output kOutput>
-HWY_FLATTEN CheckSums encode_to_output(const RowGroup& rows, const PadOutput* pads) {
-  constexpr size_t kUnitSize = RowEncoder<Vector>::kUnitSize;
-  RowEncoder<Vector> encoder(rows);
-  StreamReader<Vector> coefficient_reader({.key = rows.check_key});
+CheckSums sum_syndromes(const TreeGroup& trees, const Block& key) {
+  StreamReader<Vector> reader({.key = key});
   ProductSum<Vector> cot_sum;
   Vector choice_sum = Vector::broadcast_block({});
-  HWY_ALIGN Secret<Block[kUnitSize]> unit;
-  encoder.encode_unit(0, unit.value);
-  for (size_t batch_index = 0; batch_index < rows.cots.size() / kBatchOtCount; ++batch_index) {
-    const Cipher<Vector> cipher(Vector::broadcast_block(kOutput == Output::kCots ? Block{} : pads->keys[batch_index]));
-    if constexpr (kOutput != Output::kCots) {
-      pads->batch->word_count = pads->get_word_count(batch_index);
-      TWINFER_CHECK(pads->batch->word_count <= kMaxPadWordCount);
-    }
-    for (size_t offset = 0; offset < kBatchOtCount; offset += kUnitSize) {
-      const size_t first_index = batch_index * kBatchOtCount + offset;
-      Vector cots[kUnrollCount];
-      for (size_t index = 0; index < kUnrollCount; ++index) {
-        cots[index] = Vector::load_blocks(unit.value + index * Vector::kLaneCount);
+  const size_t count = get_syndrome_count(trees.depth) * kTreesPerGroup;
+  for (size_t index = 0; index < count;) {
+    Vector coefficients[kUnrollCount];
+    reader.read_vectors(coefficients);
+    for (size_t step = 0; step < kUnrollCount && index < count; ++step, index += Vector::kLaneCount) {
+      cot_sum.add_products(coefficients[step], Vector::load_blocks(trees.syndromes + index));
+      if (trees.delta == nullptr) {
+        const Vector choices = Vector::load_blocks(trees.syndrome_choices + index);
+        choice_sum = choice_sum ^ (coefficients[step] & choices.get_choice_masks());
       }
-      if (first_index + kUnitSize < rows.cots.size()) {
-        encoder.encode_unit(first_index + kUnitSize, unit.value);
-      }
-      Vector coefficients[kUnrollCount];
-      coefficient_reader.read_vectors(coefficients);
-      for (size_t index = 0; index < kUnrollCount; ++index) {
-        cot_sum.add_products(coefficients[index], cots[index]);
-        if constexpr (kOutput != Output::kSenderPads) {
-          choice_sum = choice_sum ^ (coefficients[index] & cots[index].get_choice_masks());
-        }
-        if constexpr (kOutput == Output::kCots) {
-          cots[index].store_blocks(&rows.cots[first_index + index * Vector::kLaneCount]);
-        }
-      }
-      if constexpr (kOutput != Output::kCots) {
-        hash_cots<Vector, kOutput == Output::kSenderPads>(cipher, cots, *pads, offset);
-      }
-    }
-    if constexpr (kOutput != Output::kCots) {
-      pads->store_batch(batch_index);
     }
   }
   return {cot_sum.reduce_sum(), sum_lanes(choice_sum)};
 }
 
+// Generates the taps of consecutive rows, as offsets in 64-bit words of the table, and keeps those of the last steps.
 template <typename Vector>
-CheckSums encode_rows(const RowGroup& rows, const PadOutput* pads) {
-  TWINFER_CHECK(!rows.cots.empty() && rows.cots.size() % kBatchOtCount == 0);
-  if (pads == nullptr) {
-    return encode_to_output<Vector, Output::kCots>(rows, pads);
+class TapReader {
+ public:
+  static constexpr size_t kStepRowCount = 16;
+  static constexpr size_t kKeptStepCount = 4;
+
+  HWY_INLINE explicit TapReader(const RowGroup& rows)
+      : cipher_(Vector::broadcast_block(rows.matrix.key)),
+        first_counter_(rows.matrix.first_counter),
+        tap_mask_(((uint64_t{1} << rows.log_dimension) - 1) * kBothWords) {}
+
+  // Tap j of the row is at j * kStepRowCount, and the step's next row follows it.
+  HWY_INLINE const uint32_t* get_offsets(size_t row_index) const {
+    return steps_[row_index / kStepRowCount % kKeptStepCount] + row_index % kStepRowCount;
   }
-  return pads->delta != nullptr ? encode_to_output<Vector, Output::kSenderPads>(rows, pads)
-                                : encode_to_output<Vector, Output::kReceiverPads>(rows, pads);
+
+  HWY_INLINE void generate_step(size_t step_index) {
+    uint32_t* const offsets = steps_[step_index % kKeptStepCount];
+    for (size_t first = 0; first < kStepRowCount; first += kRowsPerVector) {
+      if (HWY_UNLIKELY(generate_rows(step_index * kStepRowCount + first, 0, offsets + first))) {
+        redraw_zero_rows(step_index * kStepRowCount + first, offsets + first);
+      }
+    }
+  }
+
+ private:
+  static constexpr uint64_t kBothWords = 0x0000000100000001;
+  static constexpr size_t kWordCount = 7;
+  static constexpr size_t kRowsPerVector = RowGroup::kRowsPerMatrixBlock * Vector::kLaneCount;
+  using Step = uint32_t[kTapCount * kStepRowCount];
+
+  // Returns whether the XOR of a row's taps is zero, as that of every zero row is.
+  HWY_INLINE bool generate_rows(size_t first_row_index, uint64_t redraw_count, uint32_t* offsets) const {
+    constexpr uint64_t kStride = RowGroup::kMatrixBlockStride;
+    static constexpr Block kLaneOffsets[] = {{0, 0}, {kStride, 0}, {2 * kStride, 0}, {3 * kStride, 0}};
+    const Block first_counter{first_counter_.low + first_row_index / RowGroup::kRowsPerMatrixBlock * kStride,
+                              first_counter_.high + redraw_count * RowGroup::kRedrawIncrement};
+    Vector counters = Vector::broadcast_block(first_counter) + Vector::load_blocks(kLaneOffsets);
+    Vector words[kWordCount];
+    TWINFER_UNROLL
+    for (Vector& word : words) {
+      word = counters;
+      counters = counters + Vector::broadcast_block({1, 0});
+    }
+    cipher_.encrypt_vectors(words);
+    Vector sum = broadcast_index<Vector>(0);
+    TWINFER_UNROLL
+    for (size_t tap = 0; tap < kTapCount; ++tap) {
+      const size_t pair = 2 * (tap - kWordCount);
+      const Vector bits =
+          tap < kWordCount
+              ? words[tap]
+              : (words[pair].template shift_right<20>() & broadcast_index<Vector>(0xfff * kBothWords)) ^
+                    (words[pair + 1].template shift_right<8>() & broadcast_index<Vector>(0xfff000 * kBothWords));
+      const Vector tap_offsets =
+          (bits & broadcast_index<Vector>(tap_mask_)).template shift_left<std::countr_zero(2 * kTreesPerGroup)>();
+      std::memcpy(offsets + tap * kStepRowCount, &tap_offsets, sizeof(tap_offsets));
+      sum = sum ^ tap_offsets;
+    }
+    return sum.has_zero_word();
+  }
+
+  static bool is_zero_row(const uint32_t* offsets) {
+    for (size_t tap = 0; tap < kTapCount; ++tap) {
+      size_t count = 0;
+      for (size_t other = 0; other < kTapCount; ++other) {
+        count += offsets[other * kStepRowCount] == offsets[tap * kStepRowCount];
+      }
+      if (count % 2 == 1) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  HWY_NOINLINE void redraw_zero_rows(size_t first_row_index, uint32_t* offsets) const {
+    for (size_t row = 0; row < kRowsPerVector; ++row) {
+      for (uint64_t redraw_count = 1; is_zero_row(offsets + row); ++redraw_count) {
+        Step redrawn;
+        generate_rows(first_row_index, redraw_count, redrawn);
+        for (size_t tap = 0; tap < kTapCount; ++tap) {
+          offsets[tap * kStepRowCount + row] = redrawn[tap * kStepRowCount + row];
+        }
+      }
+    }
+  }
+
+  HWY_ALIGN Step steps_[kKeptStepCount];
+  const Cipher<Vector> cipher_;
+  const Block first_counter_;
+  const uint64_t tap_mask_;
+};
+
+#ifndef OT_DIST
+#define OT_DIST 16
+#endif
+#ifndef OT_SUNIT
+#define OT_SUNIT 4
+#endif
+#ifndef OT_RUNIT
+#define OT_RUNIT 8
+#endif
+#ifndef OT_HINT
+#define OT_HINT 3
+#endif
+
+// Finishes the leaves of consecutive units of rows, and applies the LPN code to them.
+template <typename Vector, bool kIsSender, size_t kUnitRowCount>
+class RowEncoder {
+ public:
+  HWY_INLINE RowEncoder(const TreeGroup& trees, const RowGroup& rows, const Puncture& puncture)
+      : taps_(rows), table_(&rows.table->low), leaves_(trees.leaves), half_row_count_(size_t{1} << (trees.depth - 1)) {
+    for (size_t step_index = 0; step_index < kLeadStepCount; ++step_index) {
+      taps_.generate_step(step_index);
+    }
+    for (size_t part = 0; part < kPartCount; ++part) {
+      const Part parent_indices = load_part(puncture.parent_indices.data(), part);
+      const Part noise_indices = load_part(puncture.node_indices.data(), part) ^ parent_indices;
+      sums_[part] = broadcast_index<Part>(0);
+      parent_units_[part] = parent_indices & broadcast_index<Part>(~(kUnitRowCount - 1));
+      for (size_t half = 0; half < 2; ++half) {
+        const Part patch =
+            clear_choices(load_part(puncture.errors.data(), part)) ^
+            Part::broadcast_block({1, 0}).keep_if_equal(noise_indices, broadcast_index<Part>(half * half_row_count_));
+        for (size_t row = 0; row < kUnitRowCount; ++row) {
+          patch.keep_if_equal(parent_indices ^ parent_units_[part], broadcast_index<Part>(row))
+              .store_blocks(&patches_.value[half][row][part * Part::kLaneCount]);
+        }
+      }
+    }
+  }
+
+  // `first_row_index` is 0 in the first call, and rises by kUnitRowCount.
+  HWY_INLINE void encode_unit(size_t first_row_index, Block* cots) {
+    if (first_row_index % kStepRowCount == 0) {
+      taps_.generate_step(first_row_index / kStepRowCount + kLeadStepCount);
+    }
+    const uint64_t* const table = table_;
+    const uint32_t* const offsets = taps_.get_offsets(first_row_index);
+    const uint32_t* const later_offsets = taps_.get_offsets(first_row_index + kPrefetchRowCount);
+    const Block* const leaves = leaves_ + first_row_index * kTreesPerGroup;
+    const TreeBlocks* const patches = patches_.value[first_row_index >= half_row_count_];
+    const Part unit = broadcast_index<Part>(first_row_index & (half_row_count_ - 1));
+    Part unit_masks[kPartCount];
+    Part sums[kPartCount];
+    TWINFER_UNROLL
+    for (size_t part = 0; part < kPartCount; ++part) {
+      unit_masks[part] = broadcast_index<Part>(UINT64_MAX).keep_if_equal(unit, parent_units_[part]);
+      sums[part] = sums_[part];
+    }
+    TWINFER_UNROLL
+    for (size_t row = 0; row < kUnitRowCount; ++row) {
+      Part values[kPartCount];
+      TWINFER_UNROLL
+      for (size_t part = 0; part < kPartCount; ++part) {
+        values[part] = clear_choices(load_part(leaves + row * kTreesPerGroup, part));
+        if constexpr (!kIsSender) {
+          values[part] = values[part] ^ (load_part(patches[row].data(), part) & unit_masks[part]);
+        }
+      }
+      TWINFER_UNROLL
+      for (size_t tap = 0; tap < kTapCount; ++tap) {
+        if (OT_DIST > 0) __builtin_prefetch(table + later_offsets[tap * kStepRowCount + row], 0, OT_HINT);
+        const auto* entry = reinterpret_cast<const Block*>(table + offsets[tap * kStepRowCount + row]);
+        TWINFER_UNROLL
+        for (size_t part = 0; part < kPartCount; ++part) {
+          values[part] = values[part] ^ load_part(entry, part);
+        }
+      }
+      TWINFER_UNROLL
+      for (size_t part = 0; part < kPartCount; ++part) {
+        values[part].store_blocks(cots + row * kTreesPerGroup + part * Part::kLaneCount);
+        sums[part] = sums[part] ^ values[part];
+      }
+    }
+    TWINFER_UNROLL
+    for (size_t part = 0; part < kPartCount; ++part) {
+      sums_[part] = sums[part];
+    }
+  }
+
+  // The sum of all rows.
+  HWY_INLINE void store_sums(Block* sums) const {
+    for (size_t part = 0; part < kPartCount; ++part) {
+      sums_[part].store_blocks(sums + part * Part::kLaneCount);
+    }
+  }
+
+ private:
+  using Part = BlockVector<kMaxLaneCount>;
+  static constexpr size_t kPartCount = kTreesPerGroup / Part::kLaneCount;
+  static constexpr size_t kStepRowCount = TapReader<Vector>::kStepRowCount;
+  static constexpr size_t kPrefetchRowCount = OT_DIST;
+  // One more than the prefetches need, so that they do not wait for AES.
+  static constexpr size_t kLeadStepCount = ring::divide_rounding_up(kPrefetchRowCount, kStepRowCount) + 1;
+  static_assert(kLeadStepCount < TapReader<Vector>::kKeptStepCount && kPrefetchRowCount % kUnitRowCount == 0);
+
+  static HWY_INLINE Part load_part(const Block* row, size_t part) {
+    return Part::load_blocks(row + part * Part::kLaneCount);
+  }
+
+  TapReader<Vector> taps_;
+  // What the receiver adds to the unit of each half of the leaves that has a child of the punctured parent.
+  HWY_ALIGN Secret<TreeBlocks[2][kUnitRowCount]> patches_;
+  Part parent_units_[kPartCount];
+  Part sums_[kPartCount];
+  const uint64_t* const table_;
+  const Block* const leaves_;
+  const size_t half_row_count_;
+};
+
+template <size_t kCount, typename Vector>
+HWY_INLINE void store_low_words(const Vector* vectors, uint32_t* words) {
+  TWINFER_UNROLL
+  for (size_t index = 0; index < kCount; index += 4) {
+    Vector::store_low_words(vectors + index, words + index * Vector::kLaneCount);
+  }
+}
+
+// Hashes kCount vectors of COTs into the OTs of `batch` from `first_index` on.
+template <typename Vector, bool kIsSender, bool kIsWide, size_t kCount>
+HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, Vector delta, Vector (&cots)[kCount], PadBatch& batch,
+                          size_t first_index) {
+  constexpr size_t kPadCount = kIsSender ? 2 : 1;
+  Vector hashes[kPadCount * kCount];
+  TWINFER_UNROLL
+  for (size_t index = 0; index < kCount; ++index) {
+    hashes[index] = cots[index];
+    if constexpr (kIsSender) {
+      hashes[kCount + index] = cots[index] ^ delta;
+    } else {
+      cots[index] = cots[index] & Vector::broadcast_block({1, 0});
+    }
+  }
+  if constexpr (!kIsSender) {
+    store_low_words<kCount>(cots, &batch.choices[first_index]);
+  }
+  hash_vectors(cipher, hashes);
+  for (size_t word_index = 0; word_index < (kIsWide ? batch.word_count : 1); ++word_index) {
+    TWINFER_UNROLL
+    for (size_t choice = 0; choice < kPadCount; ++choice) {
+      store_low_words<kCount>(hashes + choice * kCount, &batch.pads[choice][word_index * kBatchOtCount + first_index]);
+    }
+    TWINFER_UNROLL
+    for (Vector& hash : hashes) {
+      hash = hash.drop_low_word();
+    }
+  }
+}
+
+// The table exceeds the L2 cache, so the rows wait for loads. The hash runs between them, on the COTs of the previous
+// unit. See journal/ot-kernels.md.
+template <typename Vector, bool kIsSender>
+class GroupEncoder {
+ public:
+  HWY_INLINE GroupEncoder(const TreeGroup& trees, const RowGroup& rows, const Puncture& puncture)
+      : encoder_(trees, rows, puncture), trees_(trees), row_count_(size_t{1} << trees.depth) {}
+
+  HWY_INLINE void encode_group(const PadOutput* pads) {
+    if (pads == nullptr) {
+      for (size_t row_index = 0; row_index < row_count_; row_index += kUnitRowCount) {
+        encoder_.encode_unit(row_index, trees_.leaves + row_index * kTreesPerGroup);
+      }
+    } else {
+      encoder_.encode_unit(0, unit_.value);
+      for (size_t batch_index = 0; batch_index < row_count_ / kBatchRowCount; ++batch_index) {
+        pads->batch->word_count = pads->get_word_count(batch_index);
+        TWINFER_CHECK(pads->batch->word_count <= kMaxPadWordCount);
+        pads->batch->word_count == 1 ? hash_batch<false>(*pads, batch_index) : hash_batch<true>(*pads, batch_index);
+        pads->store_batch(batch_index);
+      }
+    }
+    const size_t last_syndrome = (get_syndrome_count(trees_.depth) - 1) * kTreesPerGroup;
+    encoder_.store_sums(trees_.syndromes + last_syndrome);
+    encoder_.store_sums(trees_.syndrome_choices + last_syndrome);
+  }
+
+ private:
+  static constexpr size_t kUnitVectorCount = kIsSender ? OT_SUNIT : OT_RUNIT;
+  static constexpr size_t kUnitRowCount = kUnitVectorCount * Vector::kLaneCount / kTreesPerGroup;
+  static constexpr size_t kBatchRowCount = kBatchOtCount / kTreesPerGroup;
+
+  template <bool kIsWide>
+  HWY_NOINLINE HWY_FLATTEN void hash_batch(const PadOutput& pads, size_t batch_index) {
+    const Cipher<Vector> cipher(Vector::broadcast_block(pads.keys[batch_index]));
+    const Vector delta = Vector::broadcast_block(kIsSender ? *trees_.delta : Block{});
+    PadBatch& batch = *pads.batch;
+    for (size_t row = 0; row < kBatchRowCount; row += kUnitRowCount) {
+      Vector cots[kUnitVectorCount];
+      TWINFER_UNROLL
+      for (size_t index = 0; index < kUnitVectorCount; ++index) {
+        cots[index] = Vector::load_blocks(unit_.value + index * Vector::kLaneCount);
+      }
+      if (const size_t next_row = batch_index * kBatchRowCount + row + kUnitRowCount; next_row < row_count_) {
+        encoder_.encode_unit(next_row, unit_.value);
+      }
+      hash_cots<Vector, kIsSender, kIsWide>(cipher, delta, cots, batch, row * kTreesPerGroup);
+    }
+  }
+
+  RowEncoder<Vector, kIsSender, kUnitRowCount> encoder_;
+  HWY_ALIGN Secret<Block[kUnitRowCount * kTreesPerGroup]> unit_;
+  const TreeGroup& trees_;
+  const size_t row_count_;
+};
+
+template <typename Vector>
+void expand_group(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads) {
+  Secret<Puncture> puncture;
+  if (trees.delta != nullptr) {
+    expand_trees<Vector, true>(trees, *trees.delta, puncture.value);
+    GroupEncoder<Vector, true>(trees, rows, puncture.value).encode_group(pads);
+  } else {
+    expand_trees<Vector, false>(trees, {}, puncture.value);
+    GroupEncoder<Vector, false>(trees, rows, puncture.value).encode_group(pads);
+  }
 }
 
 template <size_t kLaneCount, typename Vector = BlockVector<kLaneCount>>
 constexpr Kernels kKernels{.generate_blocks = generate_blocks<Vector>,
                            .sum_products = sum_products<Vector>,
-                           .expand_sender_trees = expand_trees<Vector, true>,
-                           .expand_receiver_trees = expand_receiver_trees<Vector>,
-                           .encode_rows = encode_rows<Vector>};
+                           .expand_group = expand_group<Vector>,
+                           .sum_syndromes = sum_syndromes<Vector>};
 
 const Kernels* select_kernels() {
 #if HWY_TARGET == HWY_AVX3_DL

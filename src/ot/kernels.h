@@ -39,30 +39,47 @@ struct alignas(64) PadBatch {
   size_t word_count;
 };
 
-// A group's trees are interleaved: keys, COTs, corrections and leaves hold value j of tree i at j * kTreesPerGroup + i.
-// Level l of a tree takes COT l and correction l. The caller draws the corrections of level 0.
+using TreeBlocks = std::array<Block, kTreesPerGroup>;
+
+// A tree's syndromes are the COTs that the check covers in place of its outputs. Each level l from 1 on has l + 1: for
+// each m below l, the sum of its left children whose parent has index bit m set, and then the sum of all its left
+// children. The last syndrome is the sum of the tree's outputs.
+constexpr size_t get_first_syndrome_index(size_t level) { return level * (level + 1) / 2 - 1; }
+constexpr size_t get_syndrome_count(size_t depth) { return get_first_syndrome_index(depth) + 1; }
+
+// A group's trees are interleaved: every array holds value j of tree i at j * kTreesPerGroup + i. Level l of a tree
+// takes COT l and correction l. The caller draws the corrections of level 0, and the sender writes the others.
 struct TreeGroup {
   size_t depth = 0;
-  std::array<Block, kTreesPerGroup> keys{};
+  const Block* delta = nullptr;  // Null at the receiver.
+  const Block* keys = nullptr;
   const Block* cots = nullptr;
   Block* corrections = nullptr;
   Block* leaves = nullptr;
+  Block* step_sums = nullptr;  // Working memory, a sixteenth as large as the leaves.
+  Block* syndromes = nullptr;
+  Block* syndrome_choices = nullptr;  // In bit 0. Only the receiver writes them.
 };
 
-// A group's rows of the LPN code. A row has one COT per tree, and so has an entry of `table`. Tap j of row i is the
-// low `log_dimension` bits of 32-bit word i * kTapCount + j of `matrix`.
+// A group's rows of the LPN code. A row has one COT per tree, and so has an entry of `table`.
+//
+// Word w of row i, for w below 7, is 32-bit word i % 4 of block 8 * (i / 4) + w of `matrix`. Taps 0 to 6 are the low
+// `log_dimension` bits of those words. Tap 7 + j joins the top 12 bits of word 2 j, as its low bits, and those of word
+// 2 j + 1. A row whose taps all cancel would expose four choice bits, so it is drawn again, with kRedrawIncrement added
+// to the high half of its counters.
 struct RowGroup {
+  static constexpr size_t kRowsPerMatrixBlock = 4;
+  static constexpr size_t kMatrixBlockStride = 8;
+  static constexpr uint64_t kRedrawIncrement = uint64_t{1} << 56;
+
   size_t log_dimension = 0;
   KeyStream matrix;
   const Block* table = nullptr;
-  Block check_key{};      // Its stream gives the check's coefficients.
-  std::span<Block> cots;  // The trees' leaves. Whole batches.
 };
 
 // A pad is the first words of AES_key(s(x)) ^ s(x), where s(high, low) = (high ^ low, high).
 struct PadOutput {
-  const Block* keys = nullptr;   // One per batch.
-  const Block* delta = nullptr;  // Null at the receiver.
+  const Block* keys = nullptr;  // One per batch.
   PadBatch* batch = nullptr;
   // From 1 to kMaxPadWordCount.
   absl::FunctionRef<size_t(size_t batch_index)> get_word_count;
@@ -75,13 +92,12 @@ struct Kernels {
   // The sum of left[i] * right[i] in GF(2^128).
   Block (*sum_products)(std::span<const Block> left, std::span<const Block> right);
 
-  // Writes the leaves, with bit 0 clear, and the corrections from level 1 on.
-  void (*expand_sender_trees)(const TreeGroup& trees, const Block& delta);
-  // Writes the sender's leaves, except that one leaf per tree differs by delta and so has bit 0 set.
-  void (*expand_receiver_trees)(const TreeGroup& trees);
-  // Adds kTapCount entries of the table to each row, and returns the check's sums over the resulting COTs. Hashes the
-  // COTs into `pads`, or writes them to `rows.cots` if that is null. The sender must ignore `choice_sum`.
-  CheckSums (*encode_rows)(const RowGroup& rows, const PadOutput* pads);
+  // Expands the trees, clears bit 0 of the leaves, and adds kTapCount entries of the table to each row. The receiver's
+  // leaves are the sender's, except that one per tree differs by delta and so has bit 0 set. Hashes the resulting COTs
+  // into `pads`, or writes them to `trees.leaves` if that is null.
+  void (*expand_group)(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads);
+  // The check's sums over the syndromes, whose coefficients are the stream of `key`.
+  CheckSums (*sum_syndromes)(const TreeGroup& trees, const Block& key);
 };
 
 // For the active instruction set (ring/instruction_set.h).

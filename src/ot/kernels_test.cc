@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "base/testing/seeded_random.h"
 #include "ot/testing/reference_sender.h"
 #include "ring/testing/targets.h"
@@ -58,6 +60,72 @@ TEST(KernelsTest, KeyStreamsAreAes128InCounterMode) {
         EXPECT_EQ(blocks[index],
                   testing::encrypt_block(kStream.key, {kStream.first_counter.low + index, kStream.first_counter.high}));
       }
+    }
+  });
+}
+
+// One group of small trees, with a table of zeros.
+struct SmallGroup {
+  static constexpr size_t kDepth = 7;
+  using Levels = std::array<Block, kDepth * kTreesPerGroup>;
+
+  CheckSums expand_trees(const Block* delta, const Levels& cots, Levels& corrections) {
+    const TreeBlocks keys = {Block{1, 0}, Block{2, 0}, Block{3, 0}, Block{4, 0}};
+    const std::vector<Block> table(kTreesPerGroup << 8);
+    std::vector<Block> step_sums(leaves.size());
+    std::vector<Block> syndromes(get_syndrome_count(kDepth) * kTreesPerGroup);
+    std::vector<Block> choices(syndromes.size());
+    const TreeGroup trees{
+        kDepth,           delta,         keys.data(), cots.data(), corrections.data(), leaves.data(), step_sums.data(),
+        syndromes.data(), choices.data()};
+    get_kernels().expand_group(trees, {8, {}, table.data()}, nullptr);
+    return get_kernels().sum_syndromes(trees, {5, 6});
+  }
+
+  std::vector<Block> leaves = std::vector<Block>(kTreesPerGroup << kDepth);
+};
+
+// The check must hold the sender to one tree, whatever the punctured position is. Each trial changes some corrections
+// of one tree, and tries every position.
+TEST(KernelsTest, PositionsThatPassWithOneAnswerHaveEqualOutputs) {
+  twinfer::testing::SeededRandom random(1);
+  for_each_target([&] {
+    size_t lane = 0;
+    for (const size_t wrong_levels : {0, 2, 4, 8, 16, 32, 64, 66, 96, 126}) {
+      lane = (lane + 1) % kTreesPerGroup;
+      Block delta;
+      SmallGroup::Levels cots;
+      SmallGroup::Levels corrections;
+      for (const MutableBytes bytes :
+           {get_mutable_bytes(delta), get_mutable_bytes(cots), get_mutable_bytes(corrections)}) {
+        random.fill_bytes(bytes);
+      }
+      delta.low |= 1;
+      for (Block& cot : cots) {
+        cot.low &= ~uint64_t{1};
+      }
+      SmallGroup group;
+      group.expand_trees(&delta, cots, corrections);
+      for (size_t level = 0; level < SmallGroup::kDepth; ++level) {
+        corrections[level * kTreesPerGroup + lane].high ^= (wrong_levels >> level) & 1;
+      }
+
+      std::map<std::pair<uint64_t, uint64_t>, std::vector<Block>> outputs_by_answer;
+      for (size_t choices = 0; choices < 1U << SmallGroup::kDepth; ++choices) {
+        SmallGroup::Levels receiver_cots = cots;
+        for (size_t level = 0; level < SmallGroup::kDepth; ++level) {
+          receiver_cots[level * kTreesPerGroup + lane] ^= delta.multiply_by_bit((choices >> level) & 1);
+        }
+        const CheckSums sums = group.expand_trees(nullptr, receiver_cots, corrections);
+        for (Block& leaf : group.leaves) {
+          leaf ^= delta.multiply_by_bit(leaf.get_bit(0));
+        }
+        const Block answer = sums.cot_sum ^ multiply_blocks(sums.choice_sum, delta);
+        ASSERT_TRUE(outputs_by_answer.try_emplace({answer.low, answer.high}, group.leaves).first->second ==
+                    group.leaves);
+      }
+      // After a wrong correction, the answer depends on each bit of the last level's punctured parent.
+      EXPECT_EQ(outputs_by_answer.size(), wrong_levels == 0 ? 1 : 1U << (SmallGroup::kDepth - 1));
     }
   });
 }

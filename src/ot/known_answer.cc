@@ -1,5 +1,7 @@
 #include "ot/known_answer.h"
 
+#include <numeric>
+
 namespace twinfer::ot {
 namespace {
 
@@ -57,8 +59,8 @@ Result<BasePair> run_local_bootstrap(const Parameters& parameters, const Context
 Result<BasePair> run_local_extension(BasePair bases, size_t batch_count, const Seed& seed, const PadSink& sender_sink,
                                      const PadSink& receiver_sink, const MessageHook& on_message) {
   const Parameters& parameters = *bases.sender.parameters;
-  ExtensionSender sender(std::move(bases.sender), batch_count, seed);
-  ExtensionReceiver receiver(std::move(bases.receiver), batch_count);
+  ExtensionSender sender(bases.sender, batch_count, seed);
+  ExtensionReceiver receiver(bases.receiver, batch_count);
   LocalChannel channel(on_message);
   const std::vector<size_t> segment_counts = get_segment_counts(parameters, batch_count);
   for (size_t iteration_index = 0; iteration_index < segment_counts.size(); ++iteration_index) {
@@ -68,12 +70,13 @@ Result<BasePair> run_local_extension(BasePair bases, size_t batch_count, const S
       TWINFER_RETURN_IF_ERROR(
           receiver.read_segment(iteration_index, index, channel.take_message(MessageKind::kSegment), receiver_sink));
     }
-    receiver.write_query(iteration_index, channel.create_message(segment_counts[iteration_index] * sizeof(Block)));
-    const std::vector<uint8_t> query = channel.take_message(MessageKind::kQuery);
-    TWINFER_RETURN_IF_ERROR(sender.answer_query(iteration_index, query, channel.create_message(sizeof(Digest))));
-    TWINFER_RETURN_IF_ERROR(receiver.verify_answer(iteration_index, channel.take_message(MessageKind::kAnswer)));
   }
-  return BasePair{sender.take_base(), receiver.take_base()};
+  receiver.write_query(
+      channel.create_message(std::reduce(segment_counts.begin(), segment_counts.end()) * sizeof(Block)));
+  const std::vector<uint8_t> query = channel.take_message(MessageKind::kQuery);
+  TWINFER_RETURN_IF_ERROR(sender.answer_query(query, channel.create_message(sizeof(Digest))));
+  TWINFER_RETURN_IF_ERROR(receiver.verify_answer(channel.take_message(MessageKind::kAnswer)));
+  return bases;
 }
 
 Digest compute_known_answer(const Parameters& parameters) {
@@ -91,17 +94,17 @@ Digest compute_known_answer(const Parameters& parameters) {
   const auto add_pads = [&](const PadBatch& batch, size_t choice) {
     add_bytes(get_bytes(batch.pads[choice]).first(batch.get_pads(choice).size_bytes()));
   };
+  const auto get_word_count = [](size_t batch_index) { return 1 + batch_index % kMaxPadWordCount; };
   const PadSink sender_sink{[&](size_t, const PadBatch& batch) {
-    std::array<BatchWords, 2> pads;
-    for (const size_t choice : {0, 1}) {
-      std::ranges::copy(batch.get_pads(choice), pads[choice].begin());
-    }
-    add_bytes(get_bytes(pads));
-  }};
+                              add_pads(batch, 0);
+                              add_pads(batch, 1);
+                            },
+                            get_word_count};
   const PadSink receiver_sink{[&](size_t, const PadBatch& batch) {
-    add_pads(batch, 0);
-    add_bytes(get_bytes(batch.choices));
-  }};
+                                add_pads(batch, 0);
+                                add_bytes(get_bytes(batch.choices));
+                              },
+                              get_word_count};
   bases = run_local_extension(*std::move(bases), batch_count, {{3}}, sender_sink, receiver_sink, add_message);
   TWINFER_CHECK(bases.is_ok());
   return digest;

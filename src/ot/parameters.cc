@@ -1,23 +1,22 @@
 #include "ot/parameters.h"
 
+#include <algorithm>
+
 namespace twinfer::ot {
 
-const Parameters& get_ferret_b12_parameters() {
-  static const Parameters kParameters{.base_ot_group = &get_ristretto255(),
-                                      .log_dimension = 19,
-                                      .tree_depth = 12,
-                                      .groups_per_segment = 5,
-                                      .max_segment_count = 820};
+std::span<const Parameters> list_published_parameters() {
+  // A segment has 327,680 OTs in every set, which take about 1 ms.
+  static const auto kParameters = std::to_array<Parameters>({{"ferret_b12", &get_ristretto255(), 19, 12, 20, 205},
+                                                             {"ferret_b11", &get_ristretto255(), 18, 11, 40, 95},
+                                                             {"ferret_b10", &get_ristretto255(), 17, 10, 80, 35},
+                                                             {"ferret_b9", &get_ristretto255(), 16, 9, 160, 15}});
   return kParameters;
 }
 
-const Parameters& get_ferret_b11_parameters() {
-  static const Parameters kParameters{.base_ot_group = &get_ristretto255(),
-                                      .log_dimension = 18,
-                                      .tree_depth = 11,
-                                      .groups_per_segment = 10,
-                                      .max_segment_count = 380};
-  return kParameters;
+const Parameters* find_published_parameters(std::string_view name) {
+  const std::span<const Parameters> sets = list_published_parameters();
+  const auto parameters = std::ranges::find(sets, name, &Parameters::name);
+  return parameters == sets.end() ? nullptr : &*parameters;
 }
 
 Digest compute_parameter_id(const Parameters& parameters) {

@@ -1,6 +1,9 @@
 // The sizes of OT generation. Both parties must use equal parameters. See docs/generation.md.
 #pragma once
 
+#include <span>
+#include <string_view>
+
 #include "base/ids.h"
 #include "ot/group.h"
 #include "ot/hash.h"
@@ -16,8 +19,9 @@ inline constexpr size_t kBatchOtCount = 512;  // OTs whose pads share one hash k
 
 // Sizes count correlated OTs (COTs). An iteration consists of segments, a segment of groups, and a group of trees.
 struct Parameters {
+  std::string_view name;
   const Group* base_ot_group = nullptr;
-  size_t log_dimension = 0;  // Of an instance's secret. At most 24.
+  size_t log_dimension = 0;  // Of an instance's secret. At most 20.
   size_t tree_depth = 0;     // At least 7, so that a group holds whole batches.
   size_t groups_per_segment = 0;
   size_t max_segment_count = 0;  // Per iteration.
@@ -41,12 +45,15 @@ struct Parameters {
   size_t get_base_size() const { return get_base_group_count() * get_group_size(); }
 };
 
-// emp-ot's ferret_b12: per instance, 16,793,600 samples of dimension 2^19 with 4,100 noise bits.
-const Parameters& get_ferret_b12_parameters();
-// emp-ot's ferret_b11: per instance, 7,782,400 samples of dimension 2^18 with 3,800 noise bits.
-const Parameters& get_ferret_b11_parameters();
+// emp-ot's sets ferret_b12, ferret_b11, ferret_b10 and ferret_b9. Each halves the table of the previous one, and sends
+// almost twice as much.
+std::span<const Parameters> list_published_parameters();
+// Null if no published set has that name.
+const Parameters* find_published_parameters(std::string_view name);
+inline const Parameters& get_ferret_b12_parameters() { return list_published_parameters()[0]; }
+inline const Parameters& get_ferret_b11_parameters() { return list_published_parameters()[1]; }
 
-// Covers every field.
+// Covers every field but the name.
 Digest compute_parameter_id(const Parameters& parameters);
 
 // One fresh value per party and session.

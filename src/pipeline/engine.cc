@@ -235,6 +235,8 @@ class Engine::State {
       }
       if (node.kind == NodeKind::kFinishWeights) {
         finish_weight_layer(flow, node.stage_index);
+      } else if (flow.job) {
+        jobs_.complete_task(flow, node.tile_index);
       }
       retire_flow_if_complete(flow);
     }

@@ -26,6 +26,8 @@ struct JobTask {
   // The task consumes the partner's message of that earlier task, if it has one. It does not wait for the own role's
   // task unless `dependencies` says so. Every message has exactly one consumer.
   std::optional<JobTaskIndex> received_task;
+  // The task also waits for this milestone of the previous job of its kind, at the same role.
+  std::optional<uint32_t> awaited_milestone;
 };
 
 // Equal at both roles. Ready tasks start in the order of the list. The credit window covers the most bytes that are
@@ -33,6 +35,11 @@ struct JobTask {
 struct JobDescription {
   std::vector<std::string> stage_names;
   std::vector<JobTask> tasks;
+  // The tasks that the next job of this kind can wait for, so that jobs overlap without a flight between them. All jobs
+  // of a kind have equally many, and await each. If they have any, both servers must start them in the same order.
+  std::vector<JobTaskIndex> milestones;
+  // Whether the job needs the cores far longer than the link, so that no message is a reason to prefer its tasks.
+  bool is_compute_bound = false;
 
   JobTaskIndex add_task(JobTask task) {
     tasks.push_back(std::move(task));

@@ -18,12 +18,46 @@ Status JobTable::start_job(const JobId& id, TileGraph graph, std::shared_ptr<Job
   running.flow.job = std::move(job);
   running.flow.due_time = due_time;
   running.on_done = std::move(on_done);
+  follow_previous_job(id, running);
   scheduler_.add_job(running.flow);
   empty_frames_.push_back({.session = session_, .flow = id, .kind = FrameKind::kReady});
   if (unstarted_jobs_.erase(id) > 0) {
     run_job(running);
   }
   return {};
+}
+
+void JobTable::follow_previous_job(const JobId& id, RunningJob& job) {
+  const std::vector<NodeIndex>& nodes = job.flow.graph->milestone_nodes;
+  if (nodes.empty()) {
+    return;
+  }
+  job.is_milestone_complete.resize(nodes.size());
+  RunningJob* previous = nullptr;
+  if (const auto [last, is_first] = last_job_ids_.try_emplace(id.kind, id); !is_first) {
+    previous = &jobs_.at(std::exchange(last->second, id));
+    TWINFER_CHECK(previous->is_milestone_complete.size() == nodes.size());
+    previous->next_job_id = id;
+  }
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (previous == nullptr || previous->is_milestone_complete[index]) {
+      job.flow.progress.signal_event(nodes[index]);
+    }
+  }
+}
+
+void JobTable::complete_task(const ScheduledFlow& flow, JobTaskIndex task_index) {
+  const std::vector<JobTaskIndex>& milestones = flow.job->get_description().milestones;
+  for (size_t index = 0; index < milestones.size(); ++index) {
+    if (milestones[index] != task_index) {
+      continue;
+    }
+    RunningJob& job = jobs_.at(std::get<JobId>(flow.id));
+    job.is_milestone_complete[index] = true;
+    if (ScheduledFlow* next = job.next_job_id ? find_flow(*job.next_job_id) : nullptr) {
+      next->progress.signal_event(next->graph->milestone_nodes[index]);
+    }
+  }
 }
 
 void JobTable::run_job(RunningJob& job) {
@@ -84,6 +118,9 @@ Status JobTable::receive_frame(const FrameHeader& header, size_t payload_bytes) 
 void JobTable::finish_job(ScheduledFlow& flow, Status outcome) {
   scheduler_.remove_flow(flow);
   const auto job = jobs_.extract(std::get<JobId>(flow.id));
+  if (const auto last = last_job_ids_.find(job.key().kind); last != last_job_ids_.end() && last->second == job.key()) {
+    last_job_ids_.erase(last);
+  }
   loop_.post(lifetime_.bind_callback([on_done = std::move(job.mapped().on_done),
                                       outcome = std::move(outcome)]() mutable { on_done(std::move(outcome)); }));
 }

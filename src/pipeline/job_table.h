@@ -22,6 +22,8 @@ class JobTable {
 
   // For a kReady or kDueTime frame, which is untrusted.
   Status receive_frame(const FrameHeader& header, size_t payload_bytes);
+  // Signals the next job of the kind if the task is a milestone.
+  void complete_task(const ScheduledFlow& flow, JobTaskIndex task_index);
   // Destroys `flow`, and posts its callback.
   void finish_job(ScheduledFlow& flow, Status outcome);
 
@@ -34,11 +36,14 @@ class JobTable {
 
     ScheduledFlow flow;
     bool is_partner_ready = false;
+    std::vector<bool> is_milestone_complete;
+    std::optional<JobId> next_job_id;  // Of its kind.
     Callback<void(Status)> on_done;
   };
 
   // May destroy `job`.
   void run_job(RunningJob& job);
+  void follow_previous_job(const JobId& id, RunningJob& job);
   void send_due_time(const ScheduledFlow& flow);
 
   EventLoop& loop_;
@@ -46,7 +51,8 @@ class JobTable {
   Scheduler& scheduler_;
   std::deque<FrameHeader>& empty_frames_;
   std::map<JobId, RunningJob> jobs_;
-  std::set<JobId> unstarted_jobs_;  // That only the partner has started.
+  std::map<JobKind, JobId> last_job_ids_;  // Of running jobs with milestones.
+  std::set<JobId> unstarted_jobs_;         // That only the partner has started.
   Lifetime lifetime_;
 };
 

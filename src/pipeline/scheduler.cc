@@ -138,14 +138,17 @@ std::optional<Scheduler::Selection> Scheduler::select_job_task(TimePoint max_due
     if (!flow->job || flow->due_time > max_due_time) {
       continue;
     }
-    if (const TileNode* node = flow->progress.peek_writing_task(); node != nullptr && flow->has_large_message(*node)) {
-      return Selection{flow, node};
-    }
     const TileNode* node = flow->progress.peek_task();
-    // Its credit lets the partner write.
-    if (node != nullptr && node->incoming_message != kNoMessage &&
-        flow->graph->incoming.messages[node->incoming_message].byte_count >= kLargeMessageBytes) {
-      return Selection{flow, node};
+    if (!flow->job->get_description().is_compute_bound) {
+      if (const TileNode* writer = flow->progress.peek_writing_task();
+          writer != nullptr && flow->has_large_message(*writer)) {
+        return Selection{flow, writer};
+      }
+      // Its credit lets the partner write.
+      if (node != nullptr && node->incoming_message != kNoMessage &&
+          flow->graph->incoming.messages[node->incoming_message].byte_count >= kLargeMessageBytes) {
+        return Selection{flow, node};
+      }
     }
     if (node != nullptr && !first) {
       first = Selection{flow, node};

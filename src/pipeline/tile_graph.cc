@@ -387,6 +387,9 @@ TileGraph create_job_graph(const JobDescription& description, const Options& opt
   TileGraph graph{.stage_names = description.stage_names};
   ExchangeBuilder exchanges(graph, role);
   graph.start_node = add_external_event(graph);
+  for (size_t index = 0; index < description.milestones.size(); ++index) {
+    graph.milestone_nodes.push_back(add_external_event(graph));
+  }
   std::vector<TaskNodes> added;
   for (const JobTask& task : description.tasks) {
     const auto index = static_cast<JobTaskIndex>(added.size());
@@ -399,6 +402,9 @@ TileGraph create_job_graph(const JobDescription& description, const Options& opt
       predecessors = added[*task.received_task].receives;
     }
     predecessors.push_back(graph.start_node);
+    if (task.awaited_milestone) {
+      predecessors.push_back(graph.milestone_nodes.at(*task.awaited_milestone));
+    }
     for (const JobTaskIndex dependency : task.dependencies) {
       predecessors.push_back(added.at(dependency).task);
     }

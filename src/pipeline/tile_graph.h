@@ -78,6 +78,7 @@ struct TileGraph {
   std::vector<std::string> stage_names;
   NodeIndex start_node = 0;                   // Precedes every task.
   std::vector<NodeIndex> weight_layer_nodes;  // In a scan graph, the event that a layer's F is open.
+  std::vector<NodeIndex> milestone_nodes;     // In a job's graph, the events of the previous job's milestones.
   // In a scan graph, a stage's tasks start after this many of the plan's first stages are complete. Not decreasing.
   // Equal at both roles, so that a message proves which stages its sender has completed.
   std::vector<uint32_t> required_stage_counts;

@@ -12,29 +12,32 @@ add_test_mutant(unsalted_seed ot OneSeedGivesOtherValues ot/bootstrap.cc
                 "context.hash_fields(Label::kSeedStream" "Context().hash_fields(Label::kSeedStream")
 add_test_mutant(matrix_from_context ot TheSenderCannotChoose ot/bootstrap.cc "kMatrixKey, matrix_seed" "kMatrixKey")
 
-# The check of an iteration.
+# The check of an extension.
 add_test_mutant(no_iteration_check ot CorruptedTrees ot/extension.cc "sizeof(Digest)) != 0" "0) != 0")
-# A table of zeros gives the sums over the leaves.
-set(encode "encode_group(iteration_index, group_index, rows, sink)")
-set(sum_leaves "kernels.encode_rows({rows.log_dimension, matrix, BlockArray::create_zeroed(base_cots.size()).data(), \
-rows.check_key, cots}, nullptr)")
-add_test_mutant(check_of_leaves ot OneFlippedBitOfTheBase ot/extension.cc
-                "${encode}" "std::pair{${sum_leaves}, ${encode}}.first")
+set(sum_syndromes "kernels.sum_syndromes(trees, transcript[0])")
+set(output_sums "4 * get_first_syndrome_index(trees.depth), 4, Block{})")
+add_test_mutant(no_output_sum ot OneFlippedBitOfTheBase ot/extension.cc "${sum_syndromes}"
+                "(std::fill_n(trees.syndromes + ${output_sums}, std::fill_n(trees.syndrome_choices + ${output_sums}, \
+${sum_syndromes})")
+add_test_mutant(omitted_syndromes ot PositionsThatPass ot/kernels.cc "count = get_syndrome_count(trees.depth)"
+                "count = (get_syndrome_count(trees.depth) - 3)")
 add_test_mutant(fixed_coefficients ot OneFlippedBitOfAnyCorrection ot/extension.cc "transcript[0]" "public_key_")
 add_test_mutant(shared_masks ot EachBitOfTheQuery ot/extension.cc "get_mask_offset(segment_index)" "get_mask_offset(0)")
 add_test_mutant(plain_answer ot TheAnswerToAWrongQuery ot/extension.cc
-                "base_.context.hash_fields(Label::kCheck, iteration_number, sums_digest.value)"
-                "Digest{iterations_[iteration_index].cot_sums[0]}")
-add_test_mutant(query_before_check ot ABaseServes ot/extension.cc
-                "iterations_[iteration_index - 1].check.is_complete()" "true")
+                "base_.context.hash_fields(Label::kCheck, first_iteration_number_, sums_digest.value)"
+                "Digest{cot_sums_[0]}")
+add_test_mutant(check_after_failure ot ABaseServes ot/extension.cc
+                "base_.verified_iteration_count == first_iteration_number_" "true")
 add_test_mutant(early_acknowledgement supply AChangedPadMessage supply/two_party_source/pad_job.cc
-                "{kWriteAcknowledgement, 0, verified" "{kWriteAcknowledgement, 0, {}")
+                "return receiver_.verify_answer(received)" "return receiver_.verify_answer(received), Status()")
+
+add_test_mutant(kept_zero_rows ot RowsWhoseTapsCancel ot/kernels.cc "is_zero_row(offsets + row)" "false")
 
 # Single use.
 add_test_mutant(no_fresh_roots ot EqualBaseCots ot/extension.cc
                 "get_kernels().generate_blocks(stream.value, corrections)" "std::ranges::fill(corrections, Block{})")
-add_test_mutant(repeated_segment ot ABaseServes ot/extension.cc "iteration.segments.start_unit(segment_index)" "(void)0")
+add_test_mutant(repeated_segment ot ABaseServes ot/extension.cc "iteration.start_unit(segment_index)" "(void)0")
 add_test_mutant(repeated_tree_cots ot EqualsTheReferenceOver ot/extension.cc
                 "get_tree_offset(segment_index)" "get_tree_offset(0)")
 add_test_mutant(repeated_iteration_number ot EqualsTheReferenceOver ot/extension.cc
-                "base_.iteration_number += iterations_.size()" "(void)0")
+                "{index, iteration_number << 8" "{index, iteration_number % 2 << 8")

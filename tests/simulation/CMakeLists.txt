@@ -150,7 +150,8 @@ add_mutant(unchecked_ots seeds "single use" supply/two_party_source/two_party_so
 # This second protection would abort the mutant before the checker sees the violation.
 twinfer_add_mutated_source(unchecked_pads.cc protocol/pair_bundle.cc "has_checked_pads = false" "has_checked_pads = true")
 target_sources(mutant_unchecked_ots PRIVATE unchecked_pads.cc)
-add_mutant(uncounted_check DeviationEnds "private" supply/two_party_source/ot_stream.cc "job_->has_failed_check()" "false")
+add_mutant(uncounted_check DeviationEnds "private" supply/two_party_source/ot_stream.cc
+           "std::ranges::any_of(jobs_, &OtJob::has_failed_check)" "false")
 add_mutant(forgotten_checks DeviationEnds "private" server/server.cc "failed_checks.size()" "0")
 
 # Planted bugs, which the random scenarios must find.

@@ -35,8 +35,12 @@ class InsecureGroup final : public Group {
 
 const Parameters& get_test_parameters() {
   static const InsecureGroup kGroup;
-  static const Parameters kParameters{
-      .base_ot_group = &kGroup, .log_dimension = 6, .tree_depth = 9, .groups_per_segment = 8, .max_segment_count = 4};
+  static const Parameters kParameters{.name = "test",
+                                      .base_ot_group = &kGroup,
+                                      .log_dimension = 6,
+                                      .tree_depth = 9,
+                                      .groups_per_segment = 8,
+                                      .max_segment_count = 4};
   return kParameters;
 }
 

@@ -67,7 +67,8 @@ Block ReferenceSender::take_cot(size_t index) {
   return base_.at(index);
 }
 
-std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, std::span<Block> corrections, bool is_guess) {
+std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, std::span<Block> corrections, bool is_guess,
+                                                std::vector<Block>& syndromes) {
   const size_t lane = tree_index % kTreesPerGroup;
   const size_t first_cot = parameters_.get_table_size() + (tree_index - lane) * parameters_.tree_depth + lane;
   const Block key = derive_block(public_key_, kTreeKey, tree_index);
@@ -84,11 +85,46 @@ std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, std::span<Blo
       correction ^= left;
     }
     corrections[level * kTreesPerGroup + lane] = correction;
+    for (size_t bit = 0; bit <= level; ++bit) {
+      Block& sum = syndromes.emplace_back();
+      for (size_t index = 0; index < node_count; ++index) {
+        sum ^= nodes[index].multiply_by_bit(bit == level ? 1 : (index >> bit) & 1);
+      }
+    }
   }
   return nodes;
 }
 
+std::vector<size_t> ReferenceSender::draw_taps(size_t row_index) {
+  has_reuse |= !used_indices_.emplace(kMatrix, iteration_number_, row_index).second;
+  for (uint64_t redraw_count = 0;; ++redraw_count, ++redrawn_row_count) {
+    std::vector<size_t> taps;
+    for (size_t word_index = 0; word_index < 7; ++word_index) {
+      const Block counter{row_index / 4 * 8 + word_index, (redraw_count << 56) + 256 * iteration_number_ + kMatrix};
+      taps.push_back(std::bit_cast<std::array<uint32_t, 4>>(encrypt_block(matrix_key_, counter))[row_index % 4]);
+    }
+    for (size_t pair = 0; pair < 3; ++pair) {
+      taps.push_back((taps[2 * pair] >> 20) + 4096 * (taps[2 * pair + 1] >> 20));
+    }
+    for (size_t& tap : taps) {
+      tap %= size_t{1} << parameters_.log_dimension;
+    }
+    if (std::ranges::any_of(taps, [&](size_t tap) { return std::ranges::count(taps, tap) % 2 == 1; })) {
+      return taps;
+    }
+  }
+}
+
+void ReferenceSender::finish_iteration() {
+  base_ = std::exchange(next_base_, {});
+  segment_index_ = 0;
+  ++iteration_number_;
+}
+
 ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corrections, size_t guess_count) {
+  if (segment_index_ == parameters_.max_segment_count) {
+    finish_iteration();
+  }
   const size_t group_size = parameters_.get_group_size();
   Block cot_sum{};
   Digest transcript = context_.hash_fields(Label::kSegment, iteration_number_, segment_index_);
@@ -98,29 +134,35 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
         std::span(corrections)
             .subspan(group_offset * parameters_.get_corrections_per_group(), parameters_.get_corrections_per_group());
     std::vector<Block> cots(group_size);
+    std::array<std::vector<Block>, kTreesPerGroup> syndromes;
     for (size_t lane = 0; lane < kTreesPerGroup; ++lane) {
-      const std::vector<Block> leaves = expand_tree(group_index * kTreesPerGroup + lane, group_corrections,
-                                                    group_offset * kTreesPerGroup + lane < guess_count);
+      const std::vector<Block> leaves =
+          expand_tree(group_index * kTreesPerGroup + lane, group_corrections,
+                      group_offset * kTreesPerGroup + lane < guess_count, syndromes[lane]);
       for (size_t index = 0; index < leaves.size(); ++index) {
         cots[index * kTreesPerGroup + lane] = clear_choice(leaves[index]);
       }
     }
 
-    const size_t tap_count = group_size / kTreesPerGroup * kTapCount;
-    std::array<uint32_t, 4> words{};
-    for (size_t tap = 0; tap < tap_count; ++tap) {
-      if (tap % 4 == 0) {
-        words = std::bit_cast<decltype(words)>(derive_block(matrix_key_, kMatrix, (group_index * tap_count + tap) / 4));
-      }
-      const size_t table_row = words[tap % 4] % (size_t{1} << parameters_.log_dimension);
-      for (size_t instance = 0; instance < kTreesPerGroup; ++instance) {
-        cots[tap / kTapCount * kTreesPerGroup + instance] ^= base_[table_row * kTreesPerGroup + instance];
+    const size_t row_count = group_size / kTreesPerGroup;
+    for (size_t row = 0; row < row_count; ++row) {
+      for (const size_t tap : draw_taps(group_index * row_count + row)) {
+        for (size_t instance = 0; instance < kTreesPerGroup; ++instance) {
+          cots[row * kTreesPerGroup + instance] ^= base_[tap * kTreesPerGroup + instance];
+        }
       }
     }
 
     transcript = hash_parts({get_bytes(transcript), get_vector_bytes<Block>(group_corrections)});
-    for (size_t index = 0; index < group_size; ++index) {
-      cot_sum ^= multiply_bitwise(encrypt_block(transcript[0], {index, 0}), cots[index]);
+    for (size_t lane = 0; lane < kTreesPerGroup; ++lane) {
+      Block& output_sum = syndromes[lane].emplace_back();
+      for (size_t row = 0; row < row_count; ++row) {
+        output_sum ^= cots[row * kTreesPerGroup + lane];
+      }
+      for (size_t index = 0; index < syndromes[lane].size(); ++index) {
+        cot_sum ^=
+            multiply_bitwise(encrypt_block(transcript[0], {index * kTreesPerGroup + lane, 0}), syndromes[lane][index]);
+      }
     }
 
     if (next_base_.size() < base_.size()) {
@@ -146,13 +188,12 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
 Digest ReferenceSender::answer_query(const std::vector<Block>& cot_sums, std::span<const Block> choice_sums) {
   std::vector<Block> values;
   values.reserve(cot_sums.size());
-  values.reserve(cot_sums.size());
   for (size_t index = 0; index < cot_sums.size(); ++index) {
     values.push_back(cot_sums[index] ^ multiply_bitwise(choice_sums[index], delta_));
   }
-  base_ = std::exchange(next_base_, {});
-  segment_index_ = 0;
-  return context_.hash_fields(Label::kCheck, iteration_number_++, hash_parts({get_vector_bytes<Block>(values)}));
+  finish_iteration();
+  return context_.hash_fields(Label::kCheck, std::exchange(first_iteration_number_, iteration_number_),
+                              hash_parts({get_vector_bytes<Block>(values)}));
 }
 
 }  // namespace twinfer::ot::testing

@@ -25,18 +25,23 @@ class ReferenceSender {
   // `corrections` supplies those of level 0. The first `guess_count` trees get an error in their second correction,
   // which the sums match only if the choice bit of the tree's root is 1. Call it for consecutive segments.
   Segment expand_segment(std::vector<Block> corrections, size_t guess_count = 0);
-  // Ends the iteration.
+  // Ends the extension.
   Digest answer_query(const std::vector<Block>& cot_sums, std::span<const Block> choice_sums);
 
   // Both pads of every output so far.
   std::vector<std::array<Block, 2>> pads;
   // Whether a key, a block of the matrix or a base COT other than the table's has served twice.
   bool has_reuse = false;
+  size_t redrawn_row_count = 0;
 
  private:
   Block derive_block(const Block& key, uint8_t domain, uint64_t index);
   Block take_cot(size_t index);
-  std::vector<Block> expand_tree(size_t tree_index, std::span<Block> corrections, bool is_guess);
+  void finish_iteration();
+  // Appends the levels' syndromes to `syndromes`.
+  std::vector<Block> expand_tree(size_t tree_index, std::span<Block> corrections, bool is_guess,
+                                 std::vector<Block>& syndromes);
+  std::vector<size_t> draw_taps(size_t row_index);
 
   const Parameters& parameters_;
   const Context context_;
@@ -44,6 +49,7 @@ class ReferenceSender {
   const Block matrix_key_;
   const Block public_key_;
   uint64_t iteration_number_;
+  uint64_t first_iteration_number_ = iteration_number_;  // Of the extension.
   uint64_t segment_index_ = 0;
   std::vector<Block> base_;
   std::vector<Block> next_base_;

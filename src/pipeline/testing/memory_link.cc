@@ -23,7 +23,7 @@ void MemoryLink::send_frame(TrafficClass traffic_class, Frame frame) {
 
 void MemoryLink::deliver_frame(Frame frame) {
   const Status status = receiver_->receive_frame(frame.header, std::move(frame.payload));
-  EXPECT_TRUE(status.is_ok()) << status.get_error().message;
+  EXPECT_TRUE(status.is_ok() || options_.allows_refused_frames) << status.get_error().message;
   if (in_flight_frame_count_-- == options_.max_in_flight_frame_count) {
     sender_->resume_sending();
   }

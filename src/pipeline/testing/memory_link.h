@@ -13,6 +13,7 @@ struct LinkOptions {
   Duration jitter{};  // Each frame gets a uniform extra delay of up to this, which reorders frames.
   size_t max_in_flight_frame_count = SIZE_MAX;
   size_t max_payload_bytes = kMaxFramePayloadBytes;
+  bool allows_refused_frames = false;  // For an engine that is expected to stop.
 };
 
 class MemoryLink final : public FrameLink {
@@ -35,7 +36,7 @@ class MemoryLink final : public FrameLink {
   uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
-  // Fails the test if the receiver refuses `frame`.
+  // Fails the test if the receiver refuses `frame`, unless the options allow that.
   void deliver_frame(Frame frame);
 
   EventLoop& loop_;

@@ -4,37 +4,37 @@ namespace twinfer::supply::testing {
 
 OtSession::OtSession(pipeline::testing::EnginePair& engines, const ot::Parameters& parameters, RandomSource& random)
     : engines_(engines), random_(random), plan_(create_pad_plan(parameters, *engines.get_plan().pair_bundle)) {
-  run_jobs(pipeline::JobKind::kOtBootstrap, protocol::kRole0,
-           {std::make_shared<OtBootstrapJob>(parameters, Party::kLeader, random),
-            std::make_shared<OtBootstrapJob>(parameters, Party::kFollower, random)});
+  for (const Party party : {Party::kLeader, Party::kFollower}) {
+    const size_t index = get_party_index(party);
+    streams_[index].emplace(
+        OtStreamContext{.loop = engines.get_loop(),
+                        .workers = workers_,
+                        .random = random,
+                        .engine = engines.get_engine(index),
+                        .parameters = parameters,
+                        .party = party,
+                        .on_failure = [this, index](const Error&) { ++counts_[index].failure_count; },
+                        .on_failed_check = [this, index] { ++counts_[index].failed_check_count; }});
+  }
+  TWINFER_CHECK(engines.run_until([this] { return streams_[0]->is_bootstrapped() && streams_[1]->is_bootstrapped(); }));
 }
 
-Drafts OtSession::generate_pads(protocol::Role leader_role) {
+Drafts OtSession::request_pads(protocol::Role leader_role) {
+  const BundleId id = BundleId::generate(random_);
   Drafts drafts;
-  std::array<std::shared_ptr<OtJob>, 2> jobs;
   for (const protocol::Role role : protocol::kRoles) {
+    const size_t index = role ^ leader_role;
     drafts[role] = std::make_shared<protocol::BundleDraft>(engines_.get_plan().pair_bundle, role);
-    jobs[role ^ leader_role] = create_pad_job(plan_, std::move(bases_[role ^ leader_role]), drafts[role], random_);
+    streams_[index]->request_pads(id, plan_, drafts[role], {}, [this, index] { ++counts_[index].checked_count; });
   }
-  run_jobs(pipeline::JobKind::kPads, leader_role, jobs);
+  ++request_count_;
   return drafts;
 }
 
-void OtSession::run_jobs(pipeline::JobKind kind, protocol::Role leader_role,
-                         const std::array<std::shared_ptr<OtJob>, 2>& jobs) {
-  const pipeline::JobId id{kind, BundleId::generate(random_).bytes};
-  size_t done_count = 0;
-  for (size_t party_index = 0; party_index < 2; ++party_index) {
-    const auto take_bases = [&, party_index](Status status) {
-      TWINFER_CHECK(status.is_ok());
-      bases_[party_index] = jobs[party_index]->take_bases();
-      ++done_count;
-    };
-    TWINFER_CHECK(engines_.get_engine(party_index)
-                      .start_job(id, party_index ^ leader_role, jobs[party_index], {}, take_bases)
-                      .is_ok());
-  }
-  TWINFER_CHECK(engines_.run_until([&] { return done_count == 2; }));
+void OtSession::wait_for_pads(size_t max_incomplete_count) {
+  TWINFER_CHECK(engines_.run_until([&] {
+    return std::min(counts_[0].checked_count, counts_[1].checked_count) + max_incomplete_count >= request_count_;
+  }));
 }
 
 }  // namespace twinfer::supply::testing

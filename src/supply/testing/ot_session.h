@@ -1,8 +1,9 @@
-// Runs a session's OT jobs on two engines. Arrays are indexed by role.
+// Runs two servers' OT streams on two engines.
 #pragma once
 
+#include "base/testing/simulated_event_loop.h"
 #include "pipeline/testing/engine_pair.h"
-#include "supply/two_party_source/bundle_pads.h"
+#include "supply/two_party_source/ot_stream.h"
 
 namespace twinfer::supply::testing {
 
@@ -10,21 +11,31 @@ using Drafts = protocol::ByRole<std::shared_ptr<protocol::BundleDraft>>;
 
 class OtSession {
  public:
+  struct Counts {
+    size_t checked_count = 0;  // Of requests.
+    size_t failure_count = 0;
+    size_t failed_check_count = 0;
+  };
+
   // Runs the bootstrap. `engines` has a plan of Mode::kPair and outlives the session.
   OtSession(pipeline::testing::EnginePair& engines, const ot::Parameters& parameters, RandomSource& random);
 
-  // Returns drafts that have their pads.
-  Drafts generate_pads(protocol::Role leader_role);
+  // Returns the drafts that will get the pads.
+  Drafts request_pads(protocol::Role leader_role);
+  // Aborts on a timeout.
+  void wait_for_pads(size_t max_incomplete_count = 0);
+
   const PadPlan& get_plan() const { return *plan_; }
+  const Counts& get_counts(size_t party_index) const { return counts_[party_index]; }
 
  private:
-  // `jobs` is indexed by party. Aborts unless both succeed.
-  void run_jobs(pipeline::JobKind kind, protocol::Role leader_role, const std::array<std::shared_ptr<OtJob>, 2>& jobs);
-
   pipeline::testing::EnginePair& engines_;
   RandomSource& random_;
+  twinfer::testing::SimulatedExecutor workers_{engines_.get_loop()};
   std::shared_ptr<const PadPlan> plan_;
-  std::array<OtBases, 2> bases_;  // By party.
+  size_t request_count_ = 0;
+  std::array<Counts, 2> counts_;
+  std::array<std::optional<OtStream>, 2> streams_;  // By party.
 };
 
 }  // namespace twinfer::supply::testing

@@ -10,7 +10,7 @@ std::shared_ptr<const PadPlan> create_pad_plan(const ot::Parameters& parameters,
                                                                         layout.count_ot_blocks(protocol::kRole0)});
 }
 
-std::shared_ptr<PadJob> create_pad_job(std::shared_ptr<const PadPlan> plan, OtBases bases,
+std::shared_ptr<PadJob> create_pad_job(std::shared_ptr<const PadPlan> plan, std::shared_ptr<OtBases> bases,
                                        const std::shared_ptr<protocol::BundleDraft>& draft, RandomSource& random) {
   PadSinks sinks;
   sinks.sender.store_batch = [draft](size_t batch_index, const ot::PadBatch& batch) {

@@ -10,7 +10,7 @@ std::shared_ptr<const PadPlan> create_pad_plan(const ot::Parameters& parameters,
                                                const protocol::PairBundleLayout& layout);
 
 // `plan` is that of the draft's layout. The job plays the draft's role.
-std::shared_ptr<PadJob> create_pad_job(std::shared_ptr<const PadPlan> plan, OtBases bases,
+std::shared_ptr<PadJob> create_pad_job(std::shared_ptr<const PadPlan> plan, std::shared_ptr<OtBases> bases,
                                        const std::shared_ptr<protocol::BundleDraft>& draft, RandomSource& random);
 
 }  // namespace twinfer::supply

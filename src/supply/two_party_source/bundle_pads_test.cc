@@ -18,7 +18,7 @@ using pipeline::testing::EnginePair;
 using protocol::BundleDraft;
 using protocol::Role;
 
-// Two bundles with swapped roles, whose triples are ideal.
+// Two overlapping bundles with swapped roles, whose triples are ideal.
 void expect_exact_scans(const model::CompiledModel& model, pipeline::testing::PairOptions options) {
   options.mode = protocol::Mode::kPair;
   EnginePair engines(model, options);
@@ -26,9 +26,13 @@ void expect_exact_scans(const model::CompiledModel& model, pipeline::testing::Pa
   testing::OtSession session(engines, ot::testing::get_test_parameters(), random);
   const pipeline::testing::WeightMask mask = engines.announce_weight_mask();
   std::vector<pipeline::testing::SharedScan> scans = engines.generate_scans(mask, 2);
-  for (pipeline::testing::SharedScan& scan : scans) {
+  const std::array bundles = {session.request_pads(scans[0].inputs[0].bundle.role),
+                              session.request_pads(scans[1].inputs[0].bundle.role)};
+  session.wait_for_pads();
+  for (size_t index = 0; index < scans.size(); ++index) {
+    pipeline::testing::SharedScan& scan = scans[index];
     const Role leader_role = scan.inputs[0].bundle.role;
-    const testing::Drafts drafts = session.generate_pads(leader_role);
+    const testing::Drafts& drafts = bundles[index];
     protocol::testing::store_ideal_triples({drafts[0].get(), drafts[1].get()}, *mask.dealer_mask, leader_role, random);
     protocol::testing::remove_guard_bits({drafts[0].get(), drafts[1].get()});
     for (pipeline::ScanInput& input : scan.inputs) {
@@ -64,8 +68,8 @@ TEST(BundlePadsDeathTest, NothingReadsThePadsOfAFailedJob) {
 
   const testing::Drafts drafts = {std::make_shared<BundleDraft>(layout, 0), std::make_shared<BundleDraft>(layout, 1)};
   const auto plan = create_pad_plan(parameters, *layout);
-  const std::array jobs = {create_pad_job(plan, leader.take_bases(), drafts[0], random),
-                           create_pad_job(plan, follower.take_bases(), drafts[1], random)};
+  const std::array jobs = {create_pad_job(plan, std::make_shared<OtBases>(leader.take_bases()), drafts[0], random),
+                           create_pad_job(plan, std::make_shared<OtBases>(follower.take_bases()), drafts[1], random)};
   const auto corrupt_answer = [&](Role sender, const pipeline::JobTask& task, MutableBytes message) {
     message[0] ^= sender == 0 && plan->description.stage_names[task.stage_index] == "answer_query";
   };

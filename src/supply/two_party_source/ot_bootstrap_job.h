@@ -23,8 +23,6 @@ class OtJob : public pipeline::Job {
   // Whether a comparison at this server failed, as opposed to a malformed message or the partner's error. The outcome
   // of a comparison tells the partner one bit about a secret, so a server limits such failures over all sessions.
   virtual bool has_failed_check() const = 0;
-  // Requires that the job has succeeded.
-  virtual OtBases take_bases() = 0;
 };
 
 // Both roles send equal sizes, so a party may play either.
@@ -38,7 +36,8 @@ class OtBootstrapJob final : public OtJob {
   const pipeline::JobDescription& get_description() const override { return description_; }
   Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
   bool has_failed_check() const override { return has_failed_check_; }
-  OtBases take_bases() override;
+  // Requires that the job has succeeded.
+  OtBases take_bases();
 
  private:
   Status start_directions(Bytes received_nonce);

@@ -25,6 +25,8 @@ using twinfer::testing::SeededRandom;
 
 const ot::Parameters& kParameters = ot::testing::get_test_parameters();
 
+using SharedBases = ByRole<std::shared_ptr<OtBases>>;
+
 // Indexed by party, which is also the role.
 struct BootstrapPair {
   explicit BootstrapPair(RandomSource& random, const ot::Parameters& parameters = kParameters)
@@ -40,13 +42,13 @@ struct BootstrapPair {
 
 struct PadPair {
   // `bases` is indexed by role.
-  PadPair(ByRole<OtBases> bases, ByRole<size_t> batch_counts, RandomSource& random)
-      : plan(std::make_shared<PadPlan>(*bases[0].sender.parameters, batch_counts)),
+  PadPair(const SharedBases& bases, ByRole<size_t> batch_counts, RandomSource& random)
+      : plan(std::make_shared<PadPlan>(*bases[0]->sender.parameters, batch_counts)),
         directions{RecordedPads(batch_counts[0]), RecordedPads(batch_counts[1])},
-        jobs{PadJob(plan, std::move(bases[0]), 0,
-                    {directions[0].store_sender_batch, directions[1].store_receiver_batch}, random),
-             PadJob(plan, std::move(bases[1]), 1,
-                    {directions[1].store_sender_batch, directions[0].store_receiver_batch}, random)} {}
+        jobs{
+            PadJob(plan, bases[0], 0, {directions[0].store_sender_batch, directions[1].store_receiver_batch}, random),
+            PadJob(plan, bases[1], 1, {directions[1].store_sender_batch, directions[0].store_receiver_batch}, random)} {
+  }
 
   ByRole<Status> run_jobs(uint64_t order_seed = 0, const MessageHook& on_message = nullptr) {
     return run_job_pair({&jobs[0], &jobs[1]}, order_seed, on_message);
@@ -59,11 +61,11 @@ struct PadPair {
 
 bool have_succeeded(const ByRole<Status>& statuses) { return statuses[0].is_ok() && statuses[1].is_ok(); }
 
-ByRole<OtBases> create_bases(RandomSource& random, uint64_t order_seed = 0,
-                             const ot::Parameters& parameters = kParameters) {
+SharedBases create_bases(RandomSource& random, uint64_t order_seed = 0,
+                         const ot::Parameters& parameters = kParameters) {
   BootstrapPair pair(random, parameters);
   TWINFER_CHECK(have_succeeded(pair.run_jobs(order_seed)));
-  return {pair.jobs[0].take_bases(), pair.jobs[1].take_bases()};
+  return {std::make_shared<OtBases>(pair.jobs[0].take_bases()), std::make_shared<OtBases>(pair.jobs[1].take_bases())};
 }
 
 const std::string& get_stage_name(const pipeline::Job& job, const JobTask& task) {
@@ -74,23 +76,23 @@ TEST(OtJobsTest, BundlesHaveValidAndDistinctOtsInAnyTaskOrderAndWithSwappedRoles
   std::set<ot::BatchWords> seen;
   for (uint64_t seed = 0; seed < 12; ++seed) {
     SeededRandom random(seed);
-    ByRole<OtBases> bases = create_bases(random, seed);
+    SharedBases bases = create_bases(random, seed);
     for (const ByRole<size_t> batch_counts : {ByRole<size_t>{300, 1}, {0, 124}, {125, 28}, {29, 249}}) {
-      PadPair pair(std::move(bases), batch_counts, random);
+      PadPair pair(bases, batch_counts, random);
       ASSERT_TRUE(have_succeeded(pair.run_jobs(seed)));
       for (const RecordedPads& direction : pair.directions) {
         EXPECT_EQ(direction.count_invalid_ots(), 0U);
         EXPECT_TRUE(direction.insert_batches(seen));
       }
-      bases = {pair.jobs[1].take_bases(), pair.jobs[0].take_bases()};
+      std::swap(bases[0], bases[1]);
     }
   }
 }
 
-TEST(OtJobsTest, FerretB11AndB12GiveValidOts) {
-  for (const ot::Parameters* parameters : {&ot::get_ferret_b11_parameters(), &ot::get_ferret_b12_parameters()}) {
+TEST(OtJobsTest, EveryPublishedSetGivesValidOts) {
+  for (const ot::Parameters& parameters : ot::list_published_parameters()) {
     SeededRandom random(1);
-    PadPair pair(create_bases(random, 1, *parameters), {200, 1}, random);
+    PadPair pair(create_bases(random, 1, parameters), {200, 1}, random);
     ASSERT_TRUE(have_succeeded(pair.run_jobs(1)));
     EXPECT_EQ(pair.directions[0].count_invalid_ots() + pair.directions[1].count_invalid_ots(), 0U);
   }
@@ -101,8 +103,8 @@ TEST(OtJobsTest, AResNet18BundleHasSmallFramesAndTheDocumentedCost) {
   const PadPlan plan(parameters, {124000, 124000});
   const pipeline::JobDescription bootstrap = describe_ot_bootstrap_job(parameters);
   EXPECT_NEAR(count_message_bytes(plan.description)[0], 3.1e6, 0.05e6);
-  EXPECT_NEAR(count_message_bytes(bootstrap)[0], 38.25e6, 0.05e6);
-  EXPECT_NEAR(get_ot_bases_bytes(parameters), 154.1e6, 0.05e6);
+  EXPECT_NEAR(count_message_bytes(bootstrap)[0], 36.95e6, 0.05e6);
+  EXPECT_NEAR(get_ot_bases_bytes(parameters), 148.9e6, 0.05e6);
   for (const pipeline::JobDescription* description : {&plan.description, &bootstrap}) {
     for (const JobTask& task : description->tasks) {
       EXPECT_LE(std::max(task.message_bytes[0], task.message_bytes[1]), 256U << 10);
@@ -181,42 +183,33 @@ TEST(OtJobsTest, AnInvalidPointIsAnErrorButNoFailedCheck) {
   EXPECT_FALSE(pair.jobs[1].has_failed_check());
 }
 
-TEST(OtJobsTest, AChangedPadMessageEndsBothJobsWithoutALaterQuery) {
-  constexpr uint32_t kUnitsPerIteration = 4;
+TEST(OtJobsTest, AChangedPadMessageEndsBothJobs) {
   for (const std::string stage_name : {"write_segment", "write_query", "answer_query"}) {
     for (uint32_t seed = 0; seed < 6; ++seed) {
       SCOPED_TRACE(stage_name);
       const Role role = seed % 2;
       const Role detecting_role = stage_name == "write_query" ? role : get_other_role(role);
-      const uint32_t first_unit = seed % 3 * kUnitsPerIteration;
+      // Each of the three iterations has four segments.
+      const uint32_t unit_index = stage_name == "write_segment" ? seed % 3 * 4 + seed % 4 : 0;
       SeededRandom random(seed);
       PadPair pair(create_bases(random), {372, 372}, random);
-      const MessageHook corrupt_message = create_corruption(
-          pair.jobs[0], role, stage_name, first_unit + (stage_name == "write_segment" ? seed % 4 : 0));
-      const auto statuses = pair.run_jobs(seed, [&](Role sender, const JobTask& task, MutableBytes message) {
-        if (sender == detecting_role && get_stage_name(pair.jobs[0], task) == "write_query") {
-          EXPECT_LE(task.unit_index, first_unit);
-        }
-        corrupt_message(sender, task, message);
-      });
-      expect_failed_check(statuses, {&pair.jobs[0], &pair.jobs[1]}, detecting_role);
+      expect_failed_check(pair.run_jobs(seed, create_corruption(pair.jobs[0], role, stage_name, unit_index)),
+                          {&pair.jobs[0], &pair.jobs[1]}, detecting_role);
     }
   }
 }
 
-TEST(OtJobsDeathTest, AnUnfinishedOrFailedJobYieldsNoBases) {
+TEST(OtJobsDeathTest, AnUnfinishedBootstrapYieldsNoBasesAndNoJobPassesAfterAFailedOne) {
   SeededRandom random(1);
   TWINFER_EXPECT_FAILED_CHECK(BootstrapPair(random).jobs[0].take_bases(), "is_acknowledged_");
-  PadPair pair(create_bases(random), {1, 1}, random);
-  TWINFER_EXPECT_FAILED_CHECK(pair.jobs[0].take_bases(), "is_acknowledged_");
+  const SharedBases bases = create_bases(random);
+  PadPair pair(bases, {1, 1}, random);
   ASSERT_FALSE(have_succeeded(pair.run_jobs(0, create_corruption(pair.jobs[0], 0, "write_segment", 0))));
-  for (PadJob& job : pair.jobs) {
-    TWINFER_EXPECT_FAILED_CHECK(job.take_bases(), "is_acknowledged_");
-  }
+  TWINFER_EXPECT_FAILED_CHECK(PadPair(bases, {1, 1}, random).run_jobs(), "verified_iteration_count");
 }
 
-// The longest chain of messages, which bounds the bundles per second on a link with latency.
-TEST(OtJobsTest, AnIterationAddsOneRoundTrip) {
+// The longest chain of messages, which bounds a bundle's latency.
+TEST(OtJobsTest, APadJobHasFourFlightsWhateverItsIterations) {
   const PadPlan plan(ot::get_ferret_b12_parameters(), {400000, 400000});
   std::vector<size_t> flight_counts;
   for (const JobTask& task : plan.description.tasks) {
@@ -227,7 +220,7 @@ TEST(OtJobsTest, AnIterationAddsOneRoundTrip) {
     EXPECT_TRUE(plan.description.stage_names[task.stage_index] != "read_segment" || flight_count == 1);
     flight_counts.push_back(flight_count);
   }
-  EXPECT_EQ(flight_counts.back(), 2 * plan.segment_counts[0].size() + 2);
+  EXPECT_EQ(flight_counts.back(), 4U);
 }
 
 }  // namespace

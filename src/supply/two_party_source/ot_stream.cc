@@ -4,9 +4,14 @@ namespace twinfer::supply {
 
 OtStream::OtStream(OtStreamContext context) : context_(std::move(context)) {
   context_.loop.post(lifetime_.bind_callback([this] {
-    run_job({pipeline::JobKind::kOtBootstrap, context_.session_id.bytes}, get_party_index(context_.party),
-            std::make_shared<OtBootstrapJob>(context_.parameters, context_.party, context_.random), {},
-            [this] { is_bootstrapped_ = true; });
+    const auto job = std::make_shared<OtBootstrapJob>(context_.parameters, context_.party, context_.random);
+    run_job({pipeline::JobKind::kOtBootstrap, context_.session_id.bytes}, get_party_index(context_.party), job, {},
+            [this, &job = *job] {
+              bases_ = std::make_shared<OtBases>(job.take_bases());
+              for (auto request = requests_.begin(); request != requests_.end(); ++request) {
+                start_pad_job(request);
+              }
+            });
   }));
 }
 
@@ -16,7 +21,9 @@ void OtStream::request_pads(BundleId bundle_id, std::shared_ptr<const PadPlan> p
                             std::shared_ptr<protocol::BundleDraft> draft, TimePoint due_time, Task on_checked) {
   requests_.push_back({bundle_id, std::move(plan), std::move(draft), due_time, std::move(on_checked)});
   advance_due_time(bundle_id, due_time);
-  start_pad_job();
+  if (is_bootstrapped()) {
+    start_pad_job(std::prev(requests_.end()));
+  }
 }
 
 void OtStream::advance_due_time(BundleId bundle_id, TimePoint due_time) {
@@ -31,43 +38,37 @@ void OtStream::advance_due_time(BundleId bundle_id, TimePoint due_time) {
 }
 
 void OtStream::report_failed_check() {
-  if (job_ != nullptr && job_->has_failed_check() && context_.on_failed_check) {
+  if (std::ranges::any_of(jobs_, &OtJob::has_failed_check) && context_.on_failed_check) {
     std::exchange(context_.on_failed_check, nullptr)();
   }
 }
 
 void OtStream::run_job(const pipeline::JobId& id, protocol::Role role, std::shared_ptr<OtJob> job, TimePoint due_time,
                        Task on_success) {
-  job_ = std::move(job);
-  auto on_done = [this, on_success = std::move(on_success)](const Status& outcome) mutable {
+  const auto entry = jobs_.insert(jobs_.end(), std::move(job));
+  auto on_done = [this, entry, on_success = std::move(on_success)](const Status& outcome) mutable {
     if (!outcome.is_ok()) {
       report_failed_check();
       context_.on_failure(outcome.get_error());
       return;
     }
-    bases_ = job_->take_bases();
-    // Wiping a job's state takes milliseconds, which the loop cannot spare.
-    context_.workers.submit(0, [job = std::move(job_)]() mutable { job.reset(); });
     on_success();
-    start_pad_job();
+    // Wiping a job's state takes milliseconds, which the loop cannot spare.
+    context_.workers.submit(0, [job = std::move(*entry)]() mutable { job.reset(); });
+    jobs_.erase(entry);
   };
   const Status status =
-      context_.engine.start_job(id, role, job_, due_time, lifetime_.bind_callback(std::move(on_done)));
+      context_.engine.start_job(id, role, *entry, due_time, lifetime_.bind_callback(std::move(on_done)));
   if (!status.is_ok()) {
     context_.on_failure(status.get_error());
   }
 }
 
-void OtStream::start_pad_job() {
-  if (requests_.empty() || !bases_) {
-    return;
-  }
-  const Request& request = requests_.front();
-  run_job({pipeline::JobKind::kPads, request.bundle_id.bytes}, request.draft->get_role(),
-          create_pad_job(request.plan, *std::exchange(bases_, std::nullopt), request.draft, context_.random),
-          request.due_time, [this] {
-            Task on_checked = std::move(requests_.front().on_checked);
-            requests_.pop_front();
+void OtStream::start_pad_job(std::list<Request>::iterator request) {
+  run_job({pipeline::JobKind::kPads, request->bundle_id.bytes}, request->draft->get_role(),
+          create_pad_job(request->plan, bases_, request->draft, context_.random), request->due_time, [this, request] {
+            Task on_checked = std::move(request->on_checked);
+            requests_.erase(request);
             on_checked();
           });
 }

@@ -1,7 +1,7 @@
-// A session's OTs: the bootstrap, and then one pad job per bundle. See docs/generation.md.
+// A session's OTs: the bootstrap, and then one pad job per bundle, which overlap. See docs/generation.md.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "pipeline/engine.h"
 #include "supply/two_party_source/bundle_pads.h"
@@ -30,10 +30,11 @@ class OtStream {
   explicit OtStream(OtStreamContext context);
   ~OtStream();
 
-  bool is_bootstrapped() const { return is_bootstrapped_; }
+  bool is_bootstrapped() const { return bases_ != nullptr; }
 
   // Stores the pads of `draft`, and calls `on_checked` once both servers have verified them. Both servers must make
-  // the same requests in the same order, also before the bootstrap is complete. A request cannot be cancelled.
+  // the same requests in the same order, also before the bootstrap is complete. A request cannot be cancelled,
+  // and may complete before an earlier one.
   void request_pads(BundleId bundle_id, std::shared_ptr<const PadPlan> plan,
                     std::shared_ptr<protocol::BundleDraft> draft, TimePoint due_time, Task on_checked);
   // Also advances the earlier requests, which that one follows. Ignores a bundle without an incomplete request.
@@ -52,14 +53,12 @@ class OtStream {
 
   void run_job(const pipeline::JobId& id, protocol::Role role, std::shared_ptr<OtJob> job, TimePoint due_time,
                Task on_success);
-  void start_pad_job();
+  void start_pad_job(std::list<Request>::iterator request);
 
   OtStreamContext context_;
-  bool is_bootstrapped_ = false;
-  // Between two jobs the stream holds the bases, and during one the job does.
-  std::optional<OtBases> bases_;
-  std::shared_ptr<OtJob> job_;
-  std::deque<Request> requests_;  // Incomplete, oldest first.
+  std::shared_ptr<OtBases> bases_;          // Null until the bootstrap is complete.
+  std::list<std::shared_ptr<OtJob>> jobs_;  // Running or failed.
+  std::list<Request> requests_;             // Incomplete, oldest first.
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,7 @@
 #include "supply/two_party_source/pad_job.h"
 
+#include <numeric>
+
 namespace twinfer::supply {
 namespace {
 
@@ -16,9 +18,11 @@ enum PadStage : uint32_t {
   kWriteQuery,
   kAnswerQuery,
   kVerifyAnswer,
-  kWriteAcknowledgement,
   kReadAcknowledgement,
 };
+
+// What a job waits for in the previous one.
+enum PadMilestone : uint32_t { kAllWritten, kAllRead, kVerified };
 
 // Zero after the direction's last iteration.
 size_t get_segment_count(const PadPlan& plan, Role sender, size_t iteration_index) {
@@ -26,17 +30,15 @@ size_t get_segment_count(const PadPlan& plan, Role sender, size_t iteration_inde
 }
 
 // The list has all segments of one iteration and direction together, because they read one LPN table, which then stays
-// in the cache. Segments wait only for the previous iteration's segments, so only the queries take a round trip each.
+// in the cache. Segments wait only for the previous iteration's segments, so no flight limits the rate of the jobs.
 pipeline::JobDescription describe_pad_job(const PadPlan& plan) {
   pipeline::JobDescription description{.stage_names = {"write_segment", "read_segment", "join", "write_query",
-                                                       "answer_query", "verify_answer", "write_acknowledgement",
-                                                       "read_acknowledgement"}};
+                                                       "answer_query", "verify_answer", "read_acknowledgement"},
+                                       .is_compute_bound = true};
   const size_t segment_bytes = ot::get_segment_message_bytes(plan.parameters);
   // The last task of each chain, or none.
   std::vector<JobTaskIndex> all_written;
   std::vector<JobTaskIndex> all_read;
-  std::vector<JobTaskIndex> verified;
-  std::vector<JobTaskIndex> answers;
   for (size_t iteration_index = 0;
        iteration_index < std::max(plan.segment_counts[0].size(), plan.segment_counts[1].size()); ++iteration_index) {
     const ByRole<size_t> counts = {get_segment_count(plan, 0, iteration_index),
@@ -49,30 +51,28 @@ pipeline::JobDescription describe_pad_job(const PadPlan& plan) {
           description.add_task({kWriteSegment,
                                 first_unit + index,
                                 all_written,
-                                {index < counts[0] ? segment_bytes : 0, index < counts[1] ? segment_bytes : 0}}));
+                                {index < counts[0] ? segment_bytes : 0, index < counts[1] ? segment_bytes : 0},
+                                {},
+                                kAllWritten}));
     }
     all_written = {description.add_task({kJoinSegments, first_unit, writes})};
     std::vector<JobTaskIndex> reads;
     reads.reserve(writes.size());
     for (uint32_t index = 0; index < writes.size(); ++index) {
-      reads.push_back(description.add_task({kReadSegment, first_unit + index, all_read, {}, writes[index]}));
+      reads.push_back(description.add_task({kReadSegment, first_unit + index, all_read, {}, writes[index], kAllRead}));
     }
     all_read = {description.add_task({kJoinSegments, first_unit, reads})};
-
-    verified.push_back(all_read[0]);
-    const JobTaskIndex query = description.add_task(
-        {kWriteQuery, first_unit, verified, {counts[1] * sizeof(ot::Block), counts[0] * sizeof(ot::Block)}});
-    answers.push_back(
-        description.add_task({kAnswerQuery,
-                              first_unit,
-                              all_written,
-                              {counts[0] > 0 ? sizeof(ot::Digest) : 0, counts[1] > 0 ? sizeof(ot::Digest) : 0},
-                              query}));
-    verified = {description.add_task({kVerifyAnswer, first_unit, {query}, {}, answers.back()})};
   }
-  const JobTaskIndex acknowledgement = description.add_task({kWriteAcknowledgement, 0, verified, {1, 1}});
-  answers.push_back(acknowledgement);
-  description.add_task({kReadAcknowledgement, 0, answers, {}, acknowledgement});
+  const auto get_query_bytes = [&plan](Role sender) {
+    return std::reduce(plan.segment_counts[sender].begin(), plan.segment_counts[sender].end()) * sizeof(ot::Block);
+  };
+  const JobTaskIndex query = description.add_task({kWriteQuery, 0, all_read, {get_query_bytes(1), get_query_bytes(0)}});
+  const JobTaskIndex answer =
+      description.add_task({kAnswerQuery, 0, all_written, {sizeof(ot::Digest), sizeof(ot::Digest)}, query});
+  // Its frame is the acknowledgement, which an error suppresses.
+  const JobTaskIndex verification = description.add_task({kVerifyAnswer, 0, {query}, {1, 1}, answer, kVerified});
+  description.add_task({kReadAcknowledgement, 0, {answer, verification}, {}, verification});
+  description.milestones = {all_written[0], all_read[0], verification};
   return description;
 }
 
@@ -86,19 +86,18 @@ PadPlan::PadPlan(const ot::Parameters& parameters, const ByRole<size_t>& sender_
   description = describe_pad_job(*this);
 }
 
-size_t get_pad_task_bytes(const ot::Parameters& parameters) {
-  return parameters.get_group_size() * sizeof(ot::Block) + ot::get_segment_message_bytes(parameters) +
-         sizeof(ot::PadBatch);
-}
+size_t get_pad_task_bytes(const ot::Parameters& parameters) { return ot::get_segment_working_bytes(parameters); }
 
 size_t PadPlan::get_working_bytes(size_t worker_count) const { return worker_count * get_pad_task_bytes(parameters); }
 
-PadJob::PadJob(std::shared_ptr<const PadPlan> plan, OtBases bases, Role role, PadSinks sinks, RandomSource& random)
+PadJob::PadJob(std::shared_ptr<const PadPlan> plan, std::shared_ptr<OtBases> bases, Role role, PadSinks sinks,
+               RandomSource& random)
     : plan_(std::move(plan)),
+      bases_(std::move(bases)),
       role_(role),
       sinks_(std::move(sinks)),
-      sender_(std::move(bases.sender), plan_->batch_counts[role], random.generate_seed()),
-      receiver_(std::move(bases.receiver), plan_->batch_counts[get_other_role(role)]) {}
+      sender_(bases_->sender, plan_->batch_counts[role], random.generate_seed()),
+      receiver_(bases_->receiver, plan_->batch_counts[get_other_role(role)]) {}
 
 Status PadJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) {
   const size_t iteration_index = task.unit_index / plan_->parameters.max_segment_count;
@@ -117,28 +116,18 @@ Status PadJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBy
     case kJoinSegments:
       break;
     case kWriteQuery:
-      if (is_receiving) {
-        receiver_.write_query(iteration_index, message);
-      }
+      receiver_.write_query(message);
       break;
     case kAnswerQuery:
-      return is_sending ? sender_.answer_query(iteration_index, received, message) : Status();
+      return sender_.answer_query(received, message);
     case kVerifyAnswer:
-      return is_receiving ? receiver_.verify_answer(iteration_index, received) : Status();
-    case kWriteAcknowledgement:
-      message[0] = 0;  // The acknowledgement is the frame itself.
-      break;
+      message[0] = 0;
+      return receiver_.verify_answer(received);
     case kReadAcknowledgement:
       sinks_.accept_pads();
-      is_acknowledged_ = true;
       break;
   }
   return {};
-}
-
-OtBases PadJob::take_bases() {
-  TWINFER_CHECK(is_acknowledged_);
-  return {sender_.take_base(), receiver_.take_base()};
 }
 
 }  // namespace twinfer::supply

@@ -29,30 +29,30 @@ struct PadPlan {
 struct PadSinks {
   ot::PadSink sender;
   ot::PadSink receiver;
-  // Called once, when both servers have verified every iteration.
+  // Called once, when both servers have verified the OTs.
   std::function<void()> accept_pads = [] {};
 };
 
-// Consumes the session's bases and yields the next ones, so a session runs one pad job at a time, in the same order at
-// both servers. The job of a dropped bundle must finish, or the session must end. The stored OTs are unchecked until
-// the job has succeeded.
+// Advances the session's bases. Both servers create and start their pad jobs in the same order, and any number may run:
+// a job's segments follow those of the previous one without waiting for its check. The job of a dropped bundle must
+// finish, or the session must end. The stored OTs are unchecked until the job has succeeded.
 class PadJob final : public OtJob {
  public:
   // Only the constructor uses `random`.
-  PadJob(std::shared_ptr<const PadPlan> plan, OtBases bases, protocol::Role role, PadSinks sinks, RandomSource& random);
+  PadJob(std::shared_ptr<const PadPlan> plan, std::shared_ptr<OtBases> bases, protocol::Role role, PadSinks sinks,
+         RandomSource& random);
 
   const pipeline::JobDescription& get_description() const override { return plan_->description; }
   Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
   bool has_failed_check() const override { return receiver_.has_failed_check(); }
-  OtBases take_bases() override;
 
  private:
   const std::shared_ptr<const PadPlan> plan_;
+  const std::shared_ptr<OtBases> bases_;
   const protocol::Role role_;
   const PadSinks sinks_;
   ot::ExtensionSender sender_;
   ot::ExtensionReceiver receiver_;
-  std::atomic<bool> is_acknowledged_ = false;
 };
 
 }  // namespace twinfer::supply

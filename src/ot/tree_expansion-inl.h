@@ -1,0 +1,191 @@
+// Half-trees and their syndromes, for one Highway target. kernels.cc includes this once per target.
+#if defined(TWINFER_OT_TREE_EXPANSION_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef TWINFER_OT_TREE_EXPANSION_INL_H
+#undef TWINFER_OT_TREE_EXPANSION_INL_H
+#else
+#define TWINFER_OT_TREE_EXPANSION_INL_H
+#endif
+
+#include "ot/block_vector-inl.h"
+#include "ot/kernels.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace twinfer::ot::HWY_NAMESPACE {
+
+// Independent vectors per AES round, which cover the round's latency.
+inline constexpr size_t kUnrollCount = 8;
+
+// Replaces each x by AES(s(x)) ^ s(x), which is circular correlation robust.
+template <typename Vector, size_t kCount>
+HWY_INLINE void hash_vectors(const Cipher<Vector>& cipher, Vector (&vectors)[kCount]) {
+  const Vector high_mask = Vector::broadcast_block({0, UINT64_MAX});
+  Vector inputs[kCount];
+  TWINFER_UNROLL
+  for (size_t index = 0; index < kCount; ++index) {
+    vectors[index] = inputs[index] = vectors[index].swap_halves() ^ (vectors[index] & high_mask);
+  }
+  cipher.encrypt_vectors(vectors);
+  TWINFER_UNROLL
+  for (size_t index = 0; index < kCount; ++index) {
+    vectors[index] = vectors[index] ^ inputs[index];
+  }
+}
+
+template <typename Vector>
+HWY_INLINE Vector clear_choices(Vector value) {
+  return value & Vector::broadcast_block({~uint64_t{1}, UINT64_MAX});
+}
+
+template <typename Vector>
+HWY_INLINE Vector broadcast_index(uint64_t index) {
+  return Vector::broadcast_block({index, index});
+}
+
+// The receiver's pending correction of a level. Its node on the punctured path is the sender's XOR delta. Both children
+// of that node are then wrong by one value, which the level's correction reveals. Adding it by index would leak the
+// path through the cache, so the next pass over the nodes adds it under a mask. An index is in both halves of a block.
+struct Puncture {
+  TreeBlocks parent_indices;
+  TreeBlocks node_indices;
+  TreeBlocks errors;
+};
+
+// The trees of a group that fit one vector. Node j of a level of n nodes has the children j and n + j.
+template <typename Vector, bool kIsSender>
+class TreeExpansion {
+ public:
+  HWY_INLINE TreeExpansion(const TreeGroup& trees, size_t first_tree)
+      : cipher_(Vector::load_blocks(&trees.keys[first_tree])), trees_(trees), first_tree_(first_tree) {}
+
+  // The receiver passes zero for `delta`. Leaves bit 0 of the leaves, and their `puncture`, to the LPN code.
+  HWY_INLINE void expand_trees(const Block& delta, Puncture& puncture) {
+    const Vector root = load_value(trees_.cots, 0) ^ clear_choices(load_value(trees_.corrections, 0));
+    store_value(root, trees_.leaves, 0);
+    store_value(root ^ Vector::broadcast_block(delta), trees_.leaves, 1);
+    descend_path(root, 1);
+    for (size_t level = 1; level < trees_.depth; ++level) {
+      const size_t node_count = size_t{1} << level;
+      const size_t first_syndrome = get_first_syndrome_index(level);
+      Block* const sums = trees_.syndromes + first_syndrome * kTreesPerGroup;
+      const Vector left_sum = level == 1   ? expand_level<2>(node_count, sums)
+                              : level == 2 ? expand_level<4>(node_count, sums)
+                                           : expand_level<kUnrollCount>(node_count, sums);
+      store_value(left_sum, sums, level);
+      const Vector cot = load_value(trees_.cots, level);
+      if constexpr (kIsSender) {
+        store_value(left_sum ^ cot, trees_.corrections, level);
+      } else {
+        error_ = left_sum ^ cot ^ load_value(trees_.corrections, level);
+        // With `error_`, the punctured node's left child differs from the sender's by delta times the choice bit of
+        // `cot`. The last sum has an empty bit mask, which selects every parent.
+        for (size_t bit = 0; bit <= level; ++bit) {
+          const Vector bit_mask = broadcast_index<Vector>((size_t{1} << bit) & (node_count - 1));
+          const Vector bits = node_indices_ & bit_mask;
+          store_value(load_value(sums, bit) ^ error_.keep_if_equal(bits, bit_mask), sums, bit);
+          store_value(cot.keep_if_equal(bits, bit_mask), trees_.syndrome_choices, first_syndrome + bit);
+        }
+        descend_path(cot, node_count);
+      }
+    }
+    store_value(parent_indices_, puncture.parent_indices.data(), 0);
+    store_value(node_indices_, puncture.node_indices.data(), 0);
+    store_value(error_, puncture.errors.data(), 0);
+  }
+
+ private:
+  HWY_INLINE Vector load_value(const Block* values, size_t index) const {
+    return Vector::load_blocks(values + first_tree_ + index * kTreesPerGroup);
+  }
+  HWY_INLINE void store_value(Vector value, Block* values, size_t index) const {
+    value.store_blocks(values + first_tree_ + index * kTreesPerGroup);
+  }
+
+  // The punctured path continues to the left child if the choice bit of `cot` is 1.
+  HWY_INLINE void descend_path(Vector cot, size_t node_count) {
+    const Vector offset = broadcast_index<Vector>(node_count);
+    parent_indices_ = node_indices_;
+    node_indices_ = node_indices_ ^ offset ^ (offset & cot.get_choice_masks());
+  }
+
+  // Returns the sum of the left children, and writes their sums per bit of the parent's index to `bit_sums`. A step of
+  // kCount nodes adds to the sums of the low bits. The steps' own sums give the others.
+  template <size_t kCount>
+  HWY_INLINE Vector expand_level(size_t node_count, Block* bit_sums) const {
+    constexpr size_t kLowBitCount = std::countr_zero(kCount);
+    const Vector zero = broadcast_index<Vector>(0);
+    const size_t parent_mask = node_count / 2 - 1;
+    const Vector low_mask = broadcast_index<Vector>(parent_mask & (kCount - 1));
+    Vector errors[kCount];  // For the step that has a child of the punctured parent.
+    TWINFER_UNROLL
+    for (size_t index = 0; index < kCount; ++index) {
+      errors[index] = error_.keep_if_equal((parent_indices_ ^ broadcast_index<Vector>(index)) & low_mask, zero);
+    }
+    const Vector parent_steps = parent_indices_ & broadcast_index<Vector>(~(kCount - 1));
+    Vector low_sums[kLowBitCount];
+    std::ranges::fill(low_sums, zero);
+    Block* const step_sums = trees_.step_sums + first_tree_;
+    Block* const nodes = trees_.leaves + first_tree_;
+    for (size_t first = 0; first < node_count; first += kCount) {
+      Block* const left_nodes = nodes + first * kTreesPerGroup;
+      Block* const right_nodes = left_nodes + node_count * kTreesPerGroup;
+      const Vector step_mask =
+          broadcast_index<Vector>(UINT64_MAX).keep_if_equal(broadcast_index<Vector>(first & parent_mask), parent_steps);
+      Vector parents[kCount];
+      Vector children[kCount];
+      TWINFER_UNROLL
+      for (size_t index = 0; index < kCount; ++index) {
+        const Vector node = Vector::load_blocks(left_nodes + index * kTreesPerGroup);
+        children[index] = parents[index] = kIsSender ? node : node ^ (errors[index] & step_mask);
+      }
+      hash_vectors(cipher_, children);
+      TWINFER_UNROLL
+      for (size_t index = 0; index < kCount; ++index) {
+        children[index].store_blocks(left_nodes + index * kTreesPerGroup);
+        (children[index] ^ parents[index]).store_blocks(right_nodes + index * kTreesPerGroup);
+      }
+      TWINFER_UNROLL
+      for (size_t bit = 0; bit < kLowBitCount; ++bit) {
+        TWINFER_UNROLL
+        for (size_t index = 0; index < (kCount / 2 >> bit); ++index) {
+          low_sums[bit] = low_sums[bit] ^ children[2 * index + 1];
+          children[index] = children[2 * index] ^ children[2 * index + 1];
+        }
+      }
+      children[0].store_blocks(step_sums + first / kCount * kTreesPerGroup);
+    }
+    TWINFER_UNROLL
+    for (size_t bit = 0; bit < kLowBitCount; ++bit) {
+      store_value(low_sums[bit], bit_sums, bit);
+    }
+    for (size_t half = node_count / kCount / 2; half > 0; half /= 2) {
+      Vector upper_sum = zero;
+      for (size_t index = 0; index < half; ++index) {
+        const Vector upper = Vector::load_blocks(step_sums + (half + index) * kTreesPerGroup);
+        upper_sum = upper_sum ^ upper;
+        (Vector::load_blocks(step_sums + index * kTreesPerGroup) ^ upper)
+            .store_blocks(step_sums + index * kTreesPerGroup);
+      }
+      store_value(upper_sum, bit_sums, kLowBitCount + std::countr_zero(half));
+    }
+    return Vector::load_blocks(step_sums);
+  }
+
+  const Cipher<Vector> cipher_;
+  const TreeGroup& trees_;
+  const size_t first_tree_;
+  Vector node_indices_ = broadcast_index<Vector>(0);  // The members of Puncture.
+  Vector parent_indices_ = broadcast_index<Vector>(0);
+  Vector error_ = broadcast_index<Vector>(0);
+};
+
+template <typename Vector, bool kIsSender>
+HWY_NOINLINE HWY_FLATTEN void expand_trees(const TreeGroup& trees, const Block& delta, Puncture& puncture) {
+  for (size_t first_tree = 0; first_tree < kTreesPerGroup; first_tree += Vector::kLaneCount) {
+    TreeExpansion<Vector, kIsSender>(trees, first_tree).expand_trees(delta, puncture);
+  }
+}
+
+}  // namespace twinfer::ot::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
