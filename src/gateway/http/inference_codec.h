@@ -1,8 +1,8 @@
 // Request and response bodies of the Open Inference Protocol, with the binary tensor extension.
 #pragma once
 
+#include "gateway/core/request.h"
 #include "gateway/http/response.h"
-#include "gateway/request.h"
 
 namespace twinfer::gateway {
 
@@ -10,7 +10,7 @@ namespace twinfer::gateway {
 inline constexpr const char* kJsonLengthHeader = "Inference-Header-Content-Length";
 
 struct RequestedOutput {
-  std::string name;  // "logits", "scores", "findings" or "heat_maps".
+  std::string name;  // "logits", "scores", "findings", "heat_maps" or "masks".
   bool is_binary = false;
 };
 
