@@ -138,7 +138,7 @@ TEST(ExtensionTest, RowsWhoseTapsCancelAreDrawnAgain) {
 TEST(ExtensionTest, EveryTargetHasTheKnownAnswer) {
   ring::testing::for_each_target([] {
     EXPECT_EQ(fmt::format("{:02x}", fmt::join(get_bytes(compute_known_answer(get_ferret_b12_parameters())), "")),
-              "15bd392deacd27c16caa7c28f7924cd7bd59e1cb61b74e727f856accd19f80ae");
+              "14f37a6af7c2239e99a4a2c2d3b42e847bb90605019cba392d08ea16a577c05c");
   });
   Parameters larger = kParameters;
   ++larger.log_dimension;

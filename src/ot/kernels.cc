@@ -230,19 +230,6 @@ class TapReader {
   const uint64_t tap_mask_;
 };
 
-#ifndef OT_DIST
-#define OT_DIST 16
-#endif
-#ifndef OT_SUNIT
-#define OT_SUNIT 4
-#endif
-#ifndef OT_RUNIT
-#define OT_RUNIT 8
-#endif
-#ifndef OT_HINT
-#define OT_HINT 3
-#endif
-
 // Finishes the leaves of consecutive units of rows, and applies the LPN code to them.
 template <typename Vector, bool kIsSender, size_t kUnitRowCount>
 class RowEncoder {
@@ -299,7 +286,7 @@ class RowEncoder {
       }
       TWINFER_UNROLL
       for (size_t tap = 0; tap < kTapCount; ++tap) {
-        if (OT_DIST > 0) __builtin_prefetch(table + later_offsets[tap * kStepRowCount + row], 0, OT_HINT);
+        __builtin_prefetch(table + later_offsets[tap * kStepRowCount + row]);
         const auto* entry = reinterpret_cast<const Block*>(table + offsets[tap * kStepRowCount + row]);
         TWINFER_UNROLL
         for (size_t part = 0; part < kPartCount; ++part) {
@@ -329,7 +316,7 @@ class RowEncoder {
   using Part = BlockVector<kMaxLaneCount>;
   static constexpr size_t kPartCount = kTreesPerGroup / Part::kLaneCount;
   static constexpr size_t kStepRowCount = TapReader<Vector>::kStepRowCount;
-  static constexpr size_t kPrefetchRowCount = OT_DIST;
+  static constexpr size_t kPrefetchRowCount = 16;
   // One more than the prefetches need, so that they do not wait for AES.
   static constexpr size_t kLeadStepCount = ring::divide_rounding_up(kPrefetchRowCount, kStepRowCount) + 1;
   static_assert(kLeadStepCount < TapReader<Vector>::kKeptStepCount && kPrefetchRowCount % kUnitRowCount == 0);
@@ -415,7 +402,7 @@ class GroupEncoder {
   }
 
  private:
-  static constexpr size_t kUnitVectorCount = kIsSender ? OT_SUNIT : OT_RUNIT;
+  static constexpr size_t kUnitVectorCount = kIsSender ? kUnrollCount / 2 : kUnrollCount;
   static constexpr size_t kUnitRowCount = kUnitVectorCount * Vector::kLaneCount / kTreesPerGroup;
   static constexpr size_t kBatchRowCount = kBatchOtCount / kTreesPerGroup;
 

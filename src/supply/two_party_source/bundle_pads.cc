@@ -14,11 +14,16 @@ std::shared_ptr<PadJob> create_pad_job(std::shared_ptr<const PadPlan> plan, std:
                                        const std::shared_ptr<protocol::BundleDraft>& draft, RandomSource& random) {
   PadSinks sinks;
   sinks.sender.store_batch = [draft](size_t batch_index, const ot::PadBatch& batch) {
-    draft->store_sender_pads(batch_index, batch.get_pads(0).first<ot::kBatchOtCount>(),
-                             batch.get_pads(1).first<ot::kBatchOtCount>());
+    draft->store_sender_pads(batch_index, batch.get_pads(0), batch.get_pads(1));
   };
   sinks.receiver.store_batch = [draft](size_t batch_index, const ot::PadBatch& batch) {
-    draft->store_receiver_pads(batch_index, batch.choices, batch.get_pads(0).first<ot::kBatchOtCount>());
+    draft->store_receiver_pads(batch_index, batch.choices, batch.get_pads(0));
+  };
+  sinks.sender.get_word_count = [draft](size_t batch_index) {
+    return draft->get_pad_word_count(protocol::get_other_role(draft->get_role()), batch_index);
+  };
+  sinks.receiver.get_word_count = [draft](size_t batch_index) {
+    return draft->get_pad_word_count(draft->get_role(), batch_index);
   };
   sinks.accept_pads = [draft] { draft->accept_pads(); };
   return std::make_shared<PadJob>(std::move(plan), std::move(bases), draft->get_role(), std::move(sinks), random);
