@@ -17,7 +17,9 @@ model::Digest compute_known_answer(protocol::Mode mode, const GenerationParamete
   if (mode == protocol::Mode::kPair) {
     const ot::Digest ot_answer = ot::compute_known_answer(*parameters.ot);
     transcript.add_bytes(ot::get_bytes(ot_answer));
-    transcript.add_bytes(ot::get_bytes(ot::compute_parameter_id(ot::get_ferret_b11_parameters())));
+    for (const ot::Parameters& published : ot::list_published_parameters()) {
+      transcript.add_bytes(ot::get_bytes(ot::compute_parameter_id(published)));
+    }
     transcript.add_bytes(lattice::compute_known_answer(*parameters.lattice));
     const auto generation = *create_generation_plan(*plan, parameters, {}, 1);
     for (const pipeline::JobDescription& job :
