@@ -90,20 +90,26 @@ struct PairBundleLayout {
 
   // The number of OT blocks whose receiver has `receiver_role`, including those of `guards` and `triples`.
   size_t count_ot_blocks(Role receiver_role) const;
+  // What the draft of `role` holds before it has pads.
+  size_t count_triple_bytes(Role role) const;
 };
 
 // One party's half while it is generated. Calls for different blocks may run concurrently. Move-only, and wiped at
 // destruction.
 class BundleDraft {
  public:
+  enum class Pads { kAllocated, kDeferred };
+
   // Allocates the chunks and the guard chunks of `role`.
-  BundleDraft(std::shared_ptr<const PairBundleLayout> layout, Role role);
+  BundleDraft(std::shared_ptr<const PairBundleLayout> layout, Role role, Pads pads = Pads::kAllocated);
   BundleDraft(BundleDraft&&) noexcept;
   ~BundleDraft();
 
   const PairBundleLayout& get_layout() const;
   Role get_role() const;
 
+  // With Pads::kDeferred, it precedes every call but store_mask() and store_product(), once.
+  void allocate_pads();
   // The 32-bit words that a gate takes from each pad of an OT block.
   size_t get_pad_word_count(Role receiver_role, size_t ot_block_index) const;
   // Each takes every `ot_block_index` below count_ot_blocks() of its direction exactly once. The receiver's pad equals
