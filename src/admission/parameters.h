@@ -31,6 +31,10 @@ inline constexpr Duration kLagLimit = std::chrono::milliseconds(300);
 // The time constant of a penalty. Values from 2 to 60 s gave equal tails.
 inline constexpr Duration kPenaltyDecayTime = std::chrono::seconds(10);
 
+// What an empty pool adds to a pair's cost, so that of equally busy pairs the fullest gets a scan. Values up to 1 s
+// gave equal rates (journal/deep-pool.md).
+inline constexpr Duration kEmptyPoolCost = kReportInterval;
+
 // The weights of one sample above and below the estimated rate. The estimate doubles within a few samples, and falls
 // over about one scan's latency, so that a short stall does not lower it.
 inline constexpr double kRateIncreaseWeight = 0.25;
@@ -70,6 +74,8 @@ inline constexpr Duration kDemandDecayTime = std::chrono::seconds(5);
 inline constexpr Duration kBufferedTime = std::chrono::seconds(1);
 // A refill may take this fraction of the time in which the demand would drain the pool to this fraction of its target.
 inline constexpr double kRefillFraction = 0.5;
+// Triples may take this fraction of the bundles' memory in addition. Running scans evict them if they need it.
+inline constexpr double kTripleMemoryFraction = 0.5;
 // A slower refill would gain nothing. A faster one fills a slow network's queues anyway, so it is not paced.
 inline constexpr double kMinPacedBytesPerSecond = 25e6;
 inline constexpr double kMaxPacedBytesPerSecond = 75e6;
