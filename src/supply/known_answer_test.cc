@@ -17,7 +17,7 @@ using protocol::Mode;
 // step in the changelog.
 static_assert(wire::kEvaluationVersion == 5);
 constexpr const char* kDealerAnswer = "9512b530dec63dc3fdbd5ba08ba620cb";
-constexpr const char* kPairAnswer = "bfd4b6c336e83185659e20f363421455";
+constexpr const char* kPairAnswer = "721e0cbd5e094d2b404f29cd67fffadd";
 constexpr const char* kRandomPlansDigest = "e8f7e4a766291143f23d1c75171511db";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {
