@@ -19,8 +19,8 @@ TEST(BoundsTest, ContainEveryValueOfRandomGraphs) {
   std::set<size_t> operation_kinds;
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     const bool has_extra_operations = seed >= 500;
-    const CompiledModel model =
-        build_random_model(seed, {has_extra_operations, has_extra_operations, has_extra_operations});
+    const CompiledModel model = build_random_model(
+        seed, {has_extra_operations, has_extra_operations, has_extra_operations, has_extra_operations});
     const Program& program = model.manifest.program;
     ASSERT_TRUE(verify_bit_widths(program, model.parameters).is_ok()) << seed;
     const auto bounds = *compute_bounds(program, model.parameters);

@@ -137,8 +137,16 @@ struct Product {
   Kind kind = Kind::kBroadcast;
 };
 
+// With d = x - threshold: max(d, 0), or min(d, 0) if the channel's flip bit is 1. The biases are each channel's
+// threshold, and then each channel's flip bit. Each |d| is below 2^value_bits.
+struct Threshold {
+  static constexpr uint32_t kMaxValueBits = 29;
+
+  uint32_t value_bits = 0;
+};
+
 using Operation = std::variant<Input, Convolution, WeightedSum, Constant, Concatenation, SumPool, MaxPool, Requantize,
-                               Spline, Gather, Product>;
+                               Spline, Gather, Product, Threshold>;
 
 struct Node {
   std::string name;

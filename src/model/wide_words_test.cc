@@ -13,7 +13,7 @@ namespace {
 
 TEST(WideWordsTest, GiveTheResultsOfNarrowWordsAlsoFromAFile) {
   for (uint64_t seed = 0; seed < 400; ++seed) {
-    const ExtraOperations extra_operations{seed >= 200, seed >= 200, seed >= 200};
+    const ExtraOperations extra_operations{seed >= 200, seed >= 200, seed >= 200, seed >= 200};
     const CompiledModel narrow = build_random_model(seed, extra_operations);
     const CompiledModel wide = *parse_model(*serialize_model(widen_words(build_random_model(seed, extra_operations))));
     ASSERT_EQ(wide.manifest.program.word_bits, 64);

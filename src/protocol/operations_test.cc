@@ -57,6 +57,9 @@ OperationCase add_case(const model::Product& /*operation*/, ModelBuilder& builde
   const TensorIndex scales = builder.add_constant({1, 1, 2}, false);
   return {.output = builder.add_product(model::Product::Kind::kBroadcast, {0, scales}), .is_refused = true};
 }
+OperationCase add_case(const model::Threshold& /*operation*/, ModelBuilder& builder) {
+  return {builder.add_threshold(0), {4, 4, 4}, {2272, 2272, 2272}};
+}
 
 template <size_t... kIndexes>
 std::vector<model::Operation> list_operations(std::index_sequence<kIndexes...> /*indexes*/) {

@@ -99,6 +99,7 @@ const Definition<Requantize>& get_definition(const Requantize& operation);
 const Definition<Spline>& get_definition(const Spline& operation);
 const Definition<Gather>& get_definition(const Gather& operation);
 const Definition<Product>& get_definition(const Product& operation);
+const Definition<Threshold>& get_definition(const Threshold& operation);
 
 // Returns visit(definition, the operation in its own type). `AnyOperation` is Operation, or const Operation.
 template <typename AnyOperation, typename Visitor>

@@ -12,7 +12,8 @@ class RandomGraph {
   RandomGraph(uint64_t seed, ExtraOperations extra_operations) : generator_(~seed), builder_(create_builder(seed)) {
     for (const auto& [is_included, step] : {std::pair(extra_operations.has_splines, &RandomGraph::add_spline),
                                             std::pair(extra_operations.has_gathers, &RandomGraph::add_gather),
-                                            std::pair(extra_operations.has_products, &RandomGraph::add_product)}) {
+                                            std::pair(extra_operations.has_products, &RandomGraph::add_product),
+                                            std::pair(extra_operations.has_thresholds, &RandomGraph::add_threshold)}) {
       if (is_included) {
         extra_steps_.push_back(step);
       }
@@ -108,6 +109,8 @@ class RandomGraph {
     const bool is_rectifier = draw_number(0, 1) == 0;
     return builder_.add_spline(limit_magnitude(input, kMaxSumInput), is_rectifier);
   }
+
+  TensorIndex add_threshold(TensorIndex input) { return builder_.add_threshold(limit_magnitude(input, kMaxSumInput)); }
 
   // The identity, or any indexes with repetitions and zeros.
   std::vector<int32_t> draw_indexes(uint32_t input_size) {

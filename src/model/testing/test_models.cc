@@ -66,6 +66,17 @@ TensorIndex ModelBuilder::add_constant(ring::Shape shape, bool is_per_element) {
   return add_node(Constant{is_per_element}, {}, shape);
 }
 
+TensorIndex ModelBuilder::add_threshold(TensorIndex input) {
+  const int64_t max_threshold = int64_t{1} << choose_shift(input, 2);
+  const TensorIndex index = add_node(Threshold{.value_bits = Threshold::kMaxValueBits}, {input}, get_shape(input));
+  const std::span<uint32_t> biases = parameters_[index].bias;
+  for (size_t channel = 0; channel < biases.size() / 2; ++channel) {
+    biases[channel] = generator_() % (2 * max_threshold + 1) - max_threshold;
+    biases[biases.size() / 2 + channel] = generator_() % 2;
+  }
+  return index;
+}
+
 TensorIndex ModelBuilder::add_concatenation(std::vector<TensorIndex> inputs) {
   ring::Shape shape = get_shape(inputs[0]);
   for (const TensorIndex input : std::span(inputs).subspan(1)) {

@@ -26,6 +26,8 @@ class ModelBuilder {
   TensorIndex add_requantize(TensorIndex input, uint32_t activation_bits, int32_t minimum = 0);
   // A seeded table of 8 segments of 8 inputs. Chooses the shift likewise. Checks no limit.
   TensorIndex add_spline(TensorIndex input, bool is_rectifier);
+  // Seeded flip bits, and thresholds among the input's usual values.
+  TensorIndex add_threshold(TensorIndex input);
   TensorIndex add_gather(TensorIndex input, Gather gather, ring::Shape shape);
   TensorIndex add_product(Product::Kind kind, std::vector<TensorIndex> inputs);
 
@@ -74,6 +76,7 @@ struct ExtraOperations {
   bool has_splines = false;
   bool has_gathers = false;
   bool has_products = false;
+  bool has_thresholds = false;
 };
 
 // "random": a graph over the operations of ReLU networks and `extra_operations`, with signed inputs and activations,

@@ -17,7 +17,7 @@ class ConstantLowering final : public OperationLowering<model::Constant> {
   NodeSize bound_size(const model::Constant& /*constant*/, const SizeContext& /*context*/) const override { return {}; }
 
   Expression lower_node(const model::Constant& /*constant*/, LoweringContext& context) const override {
-    return create_expression(load_constant(context.builder, context.node_index));
+    return create_expression(load_constant(context.builder, context.node_index, context.get_node().shape));
   }
 };
 

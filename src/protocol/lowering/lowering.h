@@ -65,6 +65,7 @@ const OperationLowering<model::Requantize>& get_lowering(const model::Requantize
 const OperationLowering<model::Spline>& get_lowering(const model::Spline& operation);
 const OperationLowering<model::Gather>& get_lowering(const model::Gather& operation);
 const OperationLowering<model::Product>& get_lowering(const model::Product& operation);
+const OperationLowering<model::Threshold>& get_lowering(const model::Threshold& operation);
 
 // Returns visit(lowering, the node's operation in its own type).
 template <typename Visitor>

@@ -72,6 +72,17 @@ std::shared_ptr<const OtGate> create_ot_widening_rectify_gate(unsigned input_bit
   });
 }
 
+// The lowest bits of additive shares are XOR shares.
+std::shared_ptr<const OtGate> create_ot_threshold_gate(unsigned input_bits, unsigned output_bits,
+                                                       const CostWeights& weights) {
+  TWINFER_CHECK(input_bits >= 2);
+  return build_cheapest_gate(weights, 2, {input_bits, output_bits}, [&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_rectify(builder, choose_carry_digits(input_bits - 2, levels, weights), levels,
+                            builder.get_input(1) << (input_bits - 1), output_bits,
+                            extract_plane(builder.get_input(1), 0));
+  });
+}
+
 std::shared_ptr<const OtGate> create_ot_extend_gate(unsigned input_bits, unsigned output_bits) {
   TWINFER_CHECK(input_bits >= 1 && input_bits < output_bits);
   return build_ot_gate(

@@ -31,6 +31,11 @@ std::shared_ptr<const OtGate> create_ot_rectify_gate(unsigned ring_bits, const C
 std::shared_ptr<const OtGate> create_ot_widening_rectify_gate(unsigned input_bits, unsigned output_bits,
                                                               const CostWeights& weights = {});
 
+// max(x_0, 0) if x_1 is 0, and min(x_0, 0) + 2^(input_bits - 1) if it is 1, modulo 2^output_bits. Requires
+// |x_0| < 2^(input_bits - 1). Has the messages of the rectify gates.
+std::shared_ptr<const OtGate> create_ot_threshold_gate(unsigned input_bits, unsigned output_bits,
+                                                       const CostWeights& weights = {});
+
 // As create_extend_gate(). One level.
 std::shared_ptr<const OtGate> create_ot_extend_gate(unsigned input_bits, unsigned output_bits);
 

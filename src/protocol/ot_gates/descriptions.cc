@@ -205,13 +205,14 @@ Word describe_reduce(OtGateBuilder& builder, const CarryDigits& digits, CarryLev
 
 // Bit 0 of the shares is not added, which changes the sign only for x = 0.
 Word describe_rectify(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, Word addend,
-                      unsigned output_bits) {
+                      unsigned output_bits, std::optional<Bit> flip_bit) {
   const unsigned input_bits = count_bits(digits) + 2;
   const std::vector<Bit> bits = slice_word(builder.get_input());
   auto [formula, carry] = build_carry(builder, std::span(bits).subspan(1), digits, levels);
   Selection selection(formula, builder.get_input(), input_bits, false);
   const Bit is_non_negative = share_form(formula, carry) ^ bits[input_bits - 1] ^ builder.share_one_bit();
-  return selection.compute_result(is_non_negative, builder.get_constant_bit(false), addend, output_bits);
+  const Bit selector = flip_bit ? is_non_negative ^ *flip_bit : is_non_negative;
+  return selection.compute_result(selector, builder.get_constant_bit(false), addend, output_bits);
 }
 
 }  // namespace twinfer::protocol

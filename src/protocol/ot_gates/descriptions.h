@@ -37,8 +37,9 @@ Word describe_truncate(OtGateBuilder& builder, const CarryDigits& digits, CarryL
 Word describe_reduce(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, unsigned output_bits);
 
 // max(x, 0) + addend for |x| < 2^(input_bits - 1), where `digits` cover input_bits - 2 bits. If
-// output_bits > input_bits, requires a result in [0, 2^(input_bits - 1)].
+// output_bits > input_bits, requires a result in [0, 2^(input_bits - 1)]. Where the XOR-shared `flip_bit` is 1, takes
+// min(x, 0) instead.
 Word describe_rectify(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, Word addend,
-                      unsigned output_bits);
+                      unsigned output_bits, std::optional<Bit> flip_bit = {});
 
 }  // namespace twinfer::protocol

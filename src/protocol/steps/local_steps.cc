@@ -71,8 +71,7 @@ Tensor share_offset_words(PlanBuilder& builder, const Expression& expression, un
 }
 
 template <ring::RingWord Word>
-Tensor load_constant_words(PlanBuilder& builder, model::TensorIndex node_index) {
-  const ring::Shape shape = builder.get_program().nodes[node_index].shape;
+Tensor load_constant_words(PlanBuilder& builder, model::TensorIndex node_index, const ring::Shape& shape) {
   const BufferIndex output = builder.add_party_buffer(get_padded_element_count(shape));
   const auto run_blocks = [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes) {
     const model::NodeParameters& values = state.model.get_shares()[node_index];
@@ -110,9 +109,9 @@ Tensor share_offset(PlanBuilder& builder, const Expression& expression, unsigned
                          [&]<typename Word>(Word) { return share_offset_words<Word>(builder, expression, ring_bits); });
 }
 
-Tensor load_constant(PlanBuilder& builder, model::TensorIndex node_index) {
+Tensor load_constant(PlanBuilder& builder, model::TensorIndex node_index, const ring::Shape& shape) {
   return visit_word_type(builder.get_word_bits(),
-                         [&]<typename Word>(Word) { return load_constant_words<Word>(builder, node_index); });
+                         [&]<typename Word>(Word) { return load_constant_words<Word>(builder, node_index, shape); });
 }
 
 }  // namespace twinfer::protocol

@@ -15,7 +15,7 @@ Tensor share_offset(PlanBuilder& builder, const Expression& expression, unsigned
 // A buffer of its own, without an offset modulo 2^ring_bits. Only a dealer makes its shares fresh.
 Tensor store_output(PlanBuilder& builder, const Expression& expression, unsigned ring_bits);
 
-// The tensor of a model::Constant node.
-Tensor load_constant(PlanBuilder& builder, model::TensorIndex node_index);
+// A tensor that repeats the node's biases.
+Tensor load_constant(PlanBuilder& builder, model::TensorIndex node_index, const ring::Shape& shape);
 
 }  // namespace twinfer::protocol
