@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/tensor_store.h"
+#include "protocol/triples/triple_draft.h"
 
 namespace twinfer::protocol::testing {
 namespace {
@@ -153,6 +154,7 @@ ByRole<BundleHalf> generate_ideal_bundle(const Plan& plan, const DealerWeightMas
     store_ideal_triples<Word>({&drafts[0], &drafts[1]}, weight_mask, leader_role, random);
   });
   remove_guard_bits({&drafts[0], &drafts[1]});
+  exchange_product_triples({&drafts[0], &drafts[1]}, [](Bytes) {});
   return {BundleHalf{random.generate_seed(), kRole0, std::move(drafts[0]).release_chunks()},
           BundleHalf{random.generate_seed(), kRole1, std::move(drafts[1]).release_chunks()}};
 }
