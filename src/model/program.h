@@ -137,9 +137,11 @@ struct Product {
   Kind kind = Kind::kBroadcast;
 };
 
-// With d = x - threshold: max(d, 0), or min(d, 0) if the channel's flip bit is 1. The biases are each channel's
-// threshold, and then each channel's flip bit. Each |d| is below 2^value_bits.
+// With d = x - threshold: max(d, 0) + offset, or min(d, 0) + offset if the flip bit is 1. Each |d| is below
+// 2^value_bits.
 struct Threshold {
+  // The biases have one row for each, with one value per channel.
+  enum Row : uint8_t { kThresholds, kFlipBits, kOffsets, kRowCount };
   static constexpr uint32_t kMaxValueBits = 29;
 
   uint32_t value_bits = 0;

@@ -19,6 +19,7 @@ model::CompiledModel build_threshold_model() {
   for (uint32_t channel = 0; channel < 32; ++channel) {
     model.parameters[output].bias[channel] = channel / 2 - 8;
     model.parameters[output].bias[32 + channel] = channel % 2;
+    model.parameters[output].bias[64 + channel] = 1;
   }
   TWINFER_CHECK(model::assign_bit_widths(model.manifest.program, model.parameters).is_ok());
   return model;
@@ -34,7 +35,7 @@ TEST(ThresholdTest, ReferenceKeepsTheSideThatTheFlipBitSelects) {
   const auto logits = *model::Evaluator::create(model.manifest.program, model.parameters)->evaluate_scan(input);
   for (size_t index = 0; index < input.size() * 32; ++index) {
     const int difference = static_cast<int>(input[index / 32]) - (static_cast<int>(index % 32 / 2) - 8);
-    ASSERT_EQ(logits[index], index % 2 == 0 ? std::max(difference, 0) : std::min(difference, 0));
+    ASSERT_EQ(logits[index], 1 + (index % 2 == 0 ? std::max(difference, 0) : std::min(difference, 0)));
   }
 }
 
@@ -56,7 +57,7 @@ TEST(ThresholdTest, ProofRefusesAThresholdOrAFlipBitOutsideTheGatesDomain) {
 TEST(ThresholdTest, WidthDoesNotDependOnTheFlipBits) {
   model::CompiledModel model = build_threshold_model();
   for (const uint32_t flip_bit : {0, 1}) {
-    std::ranges::fill(std::span(model.parameters.back().bias).subspan(32), flip_bit);
+    std::ranges::fill(std::span(model.parameters.back().bias).subspan(32, 32), flip_bit);
     ASSERT_TRUE(model::assign_bit_widths(model.manifest.program, model.parameters).is_ok());
     EXPECT_EQ(get_threshold(model).value_bits, 4);
   }
@@ -67,7 +68,7 @@ class ThresholdModeTest : public ::testing::TestWithParam<Mode> {};
 // Each seed shares the flip bits anew, so all four pairs of their shares' lowest bits occur.
 TEST_P(ThresholdModeTest, IsExactForEachThresholdAndOutputRing) {
   model::CompiledModel model = build_threshold_model();
-  for (uint32_t ring_bits = 5; ring_bits <= 32; ++ring_bits) {
+  for (uint32_t ring_bits = 6; ring_bits <= 32; ++ring_bits) {
     model.manifest.program.outputs[0].ring_bits = ring_bits;
     testing::expect_exact_result(model, GetParam(), ring_bits);
   }

@@ -4,16 +4,17 @@
 namespace twinfer::model {
 namespace {
 
-// The bounds of x - threshold. Fails unless each flip bit is 0 or 1.
+int64_t get_threshold_parameter(const BoundsContext& context, Threshold::Row row, size_t channel) {
+  return join_words(context.parameters.bias, context.parameters.high_bias,
+                    size_t{row} * context.node.shape.channel_count + channel);
+}
+
+// The bounds of x - threshold.
 Result<ChannelBounds> bound_threshold_differences(const BoundsContext& context) {
-  const NodeParameters& parameters = context.parameters;
-  const size_t channel_count = context.node.shape.channel_count;
-  std::vector<WideInterval> differences(channel_count);
-  for (size_t channel = 0; channel < channel_count; ++channel) {
-    const int64_t flip_bit = join_words(parameters.bias, parameters.high_bias, channel_count + channel);
-    TWINFER_RETURN_IF_ERROR(require_that(flip_bit == 0 || flip_bit == 1, "a flip bit is not 0 or 1"));
+  std::vector<WideInterval> differences(context.node.shape.channel_count);
+  for (size_t channel = 0; channel < differences.size(); ++channel) {
     differences[channel].add_product(1, context.get_input_bounds()[channel]);
-    differences[channel].add_product(join_words(parameters.bias, parameters.high_bias, channel), {-1, -1});
+    differences[channel].add_product(get_threshold_parameter(context, Threshold::kThresholds, channel), {-1, -1});
   }
   return narrow_bounds(differences);
 }
@@ -29,13 +30,15 @@ Status evaluate_threshold(const Threshold& threshold, const EvaluationContext<Wo
   const size_t channel_count = context.node.shape.channel_count;
   const std::span<const Word> input = context.get_input_values();
   const Word max_magnitude = (Word{1} << threshold.value_bits) - 1;
+  const auto get_row = [&](Threshold::Row row) { return context.bias.subspan(row * channel_count); };
   Word largest_offset = 0;
-  for (size_t offset = 0; offset < input.size(); offset += channel_count) {
+  for (size_t first_index = 0; first_index < input.size(); first_index += channel_count) {
     for (size_t channel = 0; channel < channel_count; ++channel) {
-      const Word difference = input[offset + channel] - context.bias[channel];
+      const Word difference = input[first_index + channel] - get_row(Threshold::kThresholds)[channel];
       largest_offset = std::max<Word>(largest_offset, difference + max_magnitude);
       const Word is_negative = difference >> (ring::kWordBits<Word> - 1);
-      context.output[offset + channel] = is_negative == context.bias[channel_count + channel] ? difference : 0;
+      context.output[first_index + channel] = (is_negative == get_row(Threshold::kFlipBits)[channel] ? difference : 0) +
+                                              get_row(Threshold::kOffsets)[channel];
     }
   }
   return require_that(largest_offset <= 2 * max_magnitude, "a value differs from its threshold by 2^{} or more",
@@ -54,7 +57,7 @@ class ThresholdDefinition final : public Definition<Threshold> {
   }
 
   NodeSizes count_sizes(const Threshold& /*threshold*/, const NodeView& view) const override {
-    return {.bias_count = size_t{2} * view.node.shape.channel_count, .operations_per_element = 1};
+    return {.bias_count = size_t{Threshold::kRowCount} * view.node.shape.channel_count, .operations_per_element = 1};
   }
 
   void encode_operation(const Threshold& threshold, wire::ProgramNode& message) const override {
@@ -66,14 +69,16 @@ class ThresholdDefinition final : public Definition<Threshold> {
   }
 
   Result<ChannelBounds> compute_bounds(const Threshold& /*threshold*/, const BoundsContext& context) const override {
-    TWINFER_ASSIGN_OR_RETURN(ChannelBounds bounds, bound_threshold_differences(context));
+    TWINFER_ASSIGN_OR_RETURN(const ChannelBounds differences, bound_threshold_differences(context));
+    std::vector<WideInterval> bounds(differences.size());
     for (size_t channel = 0; channel < bounds.size(); ++channel) {
-      const auto [minimum, maximum] = bounds[channel];
-      bounds[channel] = context.parameters.bias[bounds.size() + channel] == 0
-                            ? Interval{std::max<int64_t>(minimum, 0), std::max<int64_t>(maximum, 0)}
-                            : Interval{std::min<int64_t>(minimum, 0), std::min<int64_t>(maximum, 0)};
+      const int64_t flip_bit = get_threshold_parameter(context, Threshold::kFlipBits, channel);
+      TWINFER_RETURN_IF_ERROR(require_that(flip_bit == 0 || flip_bit == 1, "a flip bit is not 0 or 1"));
+      const auto select_side = [&](int64_t difference) { return (difference < 0) == (flip_bit == 1) ? difference : 0; };
+      bounds[channel] = {select_side(differences[channel].minimum), select_side(differences[channel].maximum)};
+      bounds[channel].add_product(get_threshold_parameter(context, Threshold::kOffsets, channel), {1, 1});
     }
-    return bounds;
+    return narrow_bounds(bounds);
   }
 
   // compute_bounds() has succeeded.

@@ -70,9 +70,10 @@ TensorIndex ModelBuilder::add_threshold(TensorIndex input) {
   const int64_t max_threshold = int64_t{1} << choose_shift(input, 2);
   const TensorIndex index = add_node(Threshold{.value_bits = Threshold::kMaxValueBits}, {input}, get_shape(input));
   const std::span<uint32_t> biases = parameters_[index].bias;
-  for (size_t channel = 0; channel < biases.size() / 2; ++channel) {
+  const size_t channel_count = get_shape(input).channel_count;
+  for (size_t channel = 0; channel < channel_count; ++channel) {
     biases[channel] = generator_() % (2 * max_threshold + 1) - max_threshold;
-    biases[biases.size() / 2 + channel] = generator_() % 2;
+    biases[Threshold::kFlipBits * channel_count + channel] = generator_() % 2;
   }
   return index;
 }
