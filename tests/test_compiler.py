@@ -114,11 +114,11 @@ def test_one_error_lists_every_unsupported_node(get_refusal, tmp_path):
         assert expected in message
 
 
-def test_precision_beyond_32_bits_is_refused(get_refusal, tmp_path):
+def test_precision_beyond_38_bits_is_refused(get_refusal, tmp_path):
     builder = GraphBuilder()
     path = builder.save_model(tmp_path / "model.onnx", build_residual_chain(builder))
     message = get_refusal(path, "--tolerance", 2.0**-32)
-    assert "32-bit rings" in message
+    assert "38-bit rings" in message
     assert any(f"Node '{node.name}" in message for node in builder.nodes)
 
 
@@ -129,7 +129,7 @@ def test_large_product_is_right_or_refused(compile_model, compute_logits, get_re
         tmp_path / "model.onnx", builder.add_node("Gemm", features, builder.add_constant([[1231235]]))
     )
     options = ["--input-range", "0,1231234", "--output-activation", "none"]
-    assert "32-bit ring" in get_refusal(path, *options)
+    assert "38-bit ring" in get_refusal(path, *options)
     compile_model(path, *options, "--tolerance", "1e8", *ACCEPT_EVERY_IMAGE)
     Image.new("L", (SIZE, SIZE), 255).save(tmp_path / "white.png")
     assert compute_logits([tmp_path / "white.png"])[0, 0] == pytest.approx(1231235 * 1231234, abs=1e8)

@@ -98,12 +98,12 @@ def test_map_of_separate_image_parts_is_refused(get_refusal, tmp_path):
     assert "has no position on the image" in get_refusal(path, "--heat-maps")
 
 
-def test_interpolated_probabilities_are_refused(get_refusal, tmp_path):
+def test_interpolated_probabilities_are_computed_on_shares(compute_results, compute_expected_maps):
     builder = GraphBuilder()
     stem = builder.add_stem()
-    resized = add_resize(builder, builder.add_node("Sigmoid", stem), 0.5, "linear")
-    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(stem), resized)
-    assert "resize before the activation" in get_refusal(path, "--heat-maps")
+    maps = add_resize(builder, builder.add_node("Sigmoid", builder.add_convolution(stem, 2, 8, 1, 1)), 0.5, "linear")
+    results = compute_results(builder, add_scores(builder, stem), maps)
+    assert measure_relative_errors(results, compute_expected_maps(builder, maps)).max() <= MAP_TOLERANCE
 
 
 def test_joined_and_subsampled_probabilities_compile(compute_results, compute_expected_maps):

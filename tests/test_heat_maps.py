@@ -129,7 +129,7 @@ def test_own_map_output_matches_float32(run_twinfer, scans, tmp_path, nodes, exp
         (["--vendor", "x" * 65], {}, "the vendor's name is not printable UTF-8 of at most 64 bytes"),
         (["--intended-use", "two\nlines"], {}, "the intended use is not printable"),
         ([], {"head": [*LINEAR_HEAD, CLASS_MAPS], "outputs": ["logits", "maps"]}, "give --heat-maps"),
-        (["--heat-maps"], {"head": [CLASS_MAPS], "outputs": ["maps"]}, "at least one output must have one value"),
+        (["--thresholds", "0.5"], {"head": [CLASS_MAPS], "outputs": ["maps"]}, "threshold"),
         (
             ["--heat-maps"],
             {"head": [*LINEAR_HEAD, make_node("Relu", ["logits"], ["hidden"])], "outputs": ["hidden"]},

@@ -103,29 +103,18 @@ def test_outputs_keep_their_own_activations(compile_model, compute_logits, get_r
     assert abs(compute_logits(unseen_scans)[:, :3] - expected[:, :3]).max() <= 3 * TOLERANCE
 
 
-def test_inner_sigmoid_and_tensor_product_say_what_to_do(get_refusal, tmp_path):
+def test_attention_after_an_unsupported_node_is_listed(get_refusal, tmp_path):
     builder = GraphBuilder()
-    stem = builder.add_stem()
-    inner = builder.add_convolution(builder.add_node("Sigmoid", stem), 8, 8, 1, 1)
-    product = builder.add_node("Mul", stem, stem)
-    output = builder.add_classifier(builder.add_node("Add", inner, product))
-    message = get_refusal(builder.save_model(tmp_path / "model.onnx", output))
-    for expected in ("2 node(s)", inner, "only as the last operation", product, "use an architecture without it"):
-        assert expected in message
-
-
-def test_products_after_an_unsupported_node_are_listed(get_refusal, tmp_path):
-    builder = GraphBuilder()
-    tensor = builder.add_stem()
+    tensor = builder.add_node("Cos", builder.add_stem())
     products = []
     for _ in range(65):
         features = builder.add_convolution(tensor, 8, 8, 1, 1)
-        products.append(builder.add_node("Mul", features, builder.add_node("Sigmoid", features)))
+        products.append(builder.add_node("MatMul", features, builder.add_node("Sigmoid", features)))
         size = builder.add_node("Cast", builder.add_node("Shape", products[-1], start=3), to=TensorProto.FLOAT)
         tensor = builder.add_node("Mul", products[-1], size)
     message = get_refusal(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(tensor)))
-    assert "65 node(s)" in message
-    assert all(f"{product} (Mul): a product of two" in message for product in products)
+    assert "66 node(s)" in message
+    assert all(f"{product} (MatMul): a matrix product of two" in message for product in products)
 
 
 def build_dense_block(layer_count):

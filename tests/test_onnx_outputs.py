@@ -242,6 +242,12 @@ def average_ensemble(builder, logits):
     return builder.add_node("Add", *(builder.add_node("Sigmoid", member) for member in members))
 
 
+def average_softmax_stack(builder, logits):
+    members = [builder.add_node("Softmax", name) for name in (logits, builder.add_classifier(builder.add_stem()))]
+    rows = [builder.add_node("Unsqueeze", member, builder.add_integers([0])) for member in members]
+    return builder.add_node("ReduceMean", builder.add_node("Concat", *rows, axis=0), axes=[0], keepdims=0)
+
+
 def add_trained_layer(builder, logits):
     return builder.add_node("MatMul", builder.add_node("Sigmoid", logits), builder.add_weights(3, 3))
 
@@ -274,15 +280,29 @@ def select_largest(builder, logits):
         (scale_with_a_jump, "jumps by 0.02"),
         (saturate_rare_class, "class 1: the arithmetic after the activation is not strictly monotonic"),
         (jump_at_rare_operating_point, "jumps by 0.2"),
-        (average_ensemble, "combines the scores of different logits"),
-        (add_trained_layer, "any later weights"),
-        (add_second_activation, "only as the last operation"),
         (reuse_temperature, "is a parameter of the network"),
         (select_largest, "logits that this operator withholds"),
     ],
 )
 def test_revealing_output_is_refused(add_suffix, expected, save_model, get_refusal):
     assert expected in get_refusal(save_model(add_suffix), activation=None)
+
+
+@pytest.mark.parametrize(
+    ("add_suffix", "activation"),
+    [(average_ensemble, None), (average_softmax_stack, None), (add_trained_layer, "none")],
+)
+def test_inner_activation_reveals_no_logits(
+    add_suffix, activation, save_model, assert_scores, compute_logits, unseen_scans
+):
+    assert_scores(save_model(add_suffix), activation=activation)
+    np.testing.assert_array_equal(compute_logits(unseen_scans), compute_logits(unseen_scans, "scores"))
+
+
+def test_only_the_second_activation_runs_at_the_client(save_model, assert_scores, compute_logits, unseen_scans):
+    assert_scores(save_model(add_second_activation), activation=None)
+    # The first activation's logits have an arbitrary sum of exponentials.
+    np.testing.assert_allclose(np.exp(1.7 * compute_logits(unseen_scans)).sum(axis=1), 1, atol=0.2)
 
 
 def test_client_applies_the_arithmetic(save_model, compile_model, run_twinfer, start_cluster, unseen_scans, tmp_path):

@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from activation_patterns import ACTIVATION_NAMES, add_activation
 from compiler_fixtures import TOLERANCE, GraphBuilder, compute_float_logits, create_session, generate_scans
 from PIL import Image
 
@@ -125,17 +126,73 @@ class RandomGraphBuilder(GraphBuilder):
         features = self.add_node("Reshape", tensor, self.add_integers([0, -1]))
         return self.add_node("Gemm", features, self.add_weights(3, channel_count * height * width), transB=1)
 
-    def save_random_model(self, path, has_selections=False):
+    def list_operations(self, has_selections):
         operations = [self.add_random_convolution, self.add_branch, self.add_activation, self.add_affine_map] * 2
         operations += [self.add_pool, self.add_padding, self.add_sum, self.add_concatenation, self.add_concatenation]
-        operations += [self.add_selection] * 5 * has_selections
+        return operations + [self.add_selection] * 5 * has_selections
+
+    def save_random_model(self, path, has_selections=False, opsets=(11, 13, 17)):
+        operations = self.list_operations(has_selections)
         for _ in range(self.draw_item(6, 10, 14)):
             names = list(self.shapes)
             source = self.draw_item(*names[-1:] * 4, *names[-3:])
             tensor, shape = self.draw_item(*operations)(source, self.shapes[source])
             self.shapes[tensor] = shape
         outputs = [self.add_head(tensor) for tensor in list(self.shapes)[-self.draw_item(1, 1, 2) :]]
-        return self.save_model(path, *outputs, opset=self.draw_item(11, 13, 17))
+        return self.save_model(path, *outputs, opset=self.draw_item(*opsets))
+
+
+class SmoothGraphBuilder(RandomGraphBuilder):
+    """Also draws smooth activations, products, normalizations and resamplings."""
+
+    def add_smooth_activation(self, tensor, shape):
+        return add_activation(self, self.draw_item(*ACTIVATION_NAMES), tensor), shape
+
+    def add_gate(self, tensor, shape):
+        form = self.draw_item("channels", "channels", "positions", "elements")
+        source = self.add_node("GlobalAveragePool", tensor) if form == "channels" else tensor
+        logits = self.add_convolution(source, 1 if form == "positions" else shape[0], shape[0], 1, 1)
+        operands = [tensor, self.add_node(self.draw_item("Sigmoid", "HardSigmoid", "Tanh", "Identity"), logits)]
+        return self.add_node(self.draw_item("Mul", "Mul", "Add"), *operands[:: self.draw_item(1, -1)]), shape
+
+    def add_layer_normalization(self, tensor, shape):
+        # With few channels, some position has nearly equal ones, and then no precision suffices.
+        channels = self.add_node("Transpose", self.add_convolution(tensor, 7, shape[0], 1, 1), perm=[0, 2, 3, 1])
+        parameters = [self.add_constant(self.generator.uniform(-1, 1, 7)) for _ in range(self.draw_item(1, 2))]
+        normalized = self.add_node("LayerNormalization", channels, *parameters, epsilon=1e-3)
+        return self.add_node("Transpose", normalized, perm=[0, 3, 1, 2]), (7, *shape[1:])
+
+    def add_resampling(self, tensor, shape):
+        channel_count, height, width = shape
+        form = self.draw_item("resize", "transposed", "flip", "pad")
+        if form == "flip" and height > 1:
+            return self.add_slice(tensor, -1, -999, 2, -1), shape
+        if form == "pad" and min(height, width) > 2:
+            pads = self.add_integers([0, 0, 2, 0, 0, 0, 1, 1])
+            padded = self.add_node("Pad", tensor, pads, mode=self.draw_item("reflect", "edge"))
+            return padded, (channel_count, height + 3, width + 1)
+        if height * width > 4 * HEIGHT * WIDTH:
+            return self.add_pool(tensor, shape)
+        if form == "transposed":
+            weights = self.add_weights(channel_count, 4, 3, 2)
+            result = self.add_node("ConvTranspose", tensor, weights, strides=[2, 2], pads=[1, 0, 1, 0])
+            return result, (4, 2 * height - 1, 2 * width)
+        resized = self.add_node(
+            "Resize",
+            self.add_convolution(tensor, 4, channel_count, 1, 1),
+            "",
+            self.add_constant([1, 1, 2, 2]),
+            mode=self.draw_item("nearest", "linear"),
+            coordinate_transformation_mode=self.draw_item("half_pixel", "align_corners", "asymmetric"),
+        )
+        return resized, (4, 2 * height, 2 * width)
+
+    def list_operations(self, has_selections):
+        operations = [self.add_smooth_activation, self.add_gate, self.add_resampling] * 3
+        return [*super().list_operations(has_selections), *operations, self.add_layer_normalization]
+
+    def save_smooth_model(self, path):
+        return self.save_random_model(path, has_selections=self.draw_item(False, True), opsets=[17])
 
 
 class GeometryGraphBuilder(RandomGraphBuilder):
@@ -196,16 +253,33 @@ def scans(tmp_path_factory):
     return paths
 
 
-@pytest.mark.parametrize("seed", range(450))
-def test_float_graph_matches_onnx_runtime(seed, evaluate_onnx, tmp_path):
-    builder = RandomGraphBuilder(seed)
-    path = builder.save_random_model(tmp_path / "model.onnx", has_selections=seed >= 300)
+def assert_float_graph(builder, path, evaluate_onnx):
     shape = [size if isinstance(size, int) else 3 for size in builder.input_shape]
     batch = builder.generator.normal(size=shape).astype(np.float32)
     expected = np.hstack(create_session(path).run(None, {"image": batch}))
     actual = evaluate_onnx(path, batch.transpose(0, 2, 3, 1) if shape[1] in (1, 3) else batch)
     assert not isinstance(actual, str), actual
     np.testing.assert_allclose(actual, [expected] * 2, atol=1e-4 * max(1, abs(expected).max()))
+
+
+@pytest.mark.parametrize("seed", range(450))
+def test_float_graph_matches_onnx_runtime(seed, evaluate_onnx, tmp_path):
+    builder = RandomGraphBuilder(seed)
+    path = builder.save_random_model(tmp_path / "model.onnx", has_selections=seed >= 300)
+    assert_float_graph(builder, path, evaluate_onnx)
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_smooth_float_graph_matches_onnx_runtime(seed, evaluate_onnx, tmp_path):
+    builder = SmoothGraphBuilder(seed)
+    assert_float_graph(builder, builder.save_smooth_model(tmp_path / "model.onnx"), evaluate_onnx)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_compiled_smooth_model_matches_onnx_runtime(seed, scans, compile_model, compute_logits, tmp_path):
+    path = SmoothGraphBuilder(seed).save_smooth_model(tmp_path / "model.onnx")
+    compile_model(path, "--output-activation", "none", calibration=scans[0].parent)
+    assert abs(compute_logits(scans) - compute_float_logits(path, scans)).max() <= TOLERANCE
 
 
 @pytest.mark.parametrize("seed", range(80))

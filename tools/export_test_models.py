@@ -6,9 +6,11 @@ Example: tools/export_test_models.py --scans SCANS --output MODELS
 SCANS holds train/<label>/ and test/<label>/ for the labels normal, bacterial and viral.
 
 ResNet-18 and ResNet-50 have pretrained ImageNet weights, from Hugging Face. The others are trained on SCANS for a
-fixed time, because random weights hide quantization error. resnet50_sigmoid is fine-tuned from the ImageNet weights,
-with one binary score per label. All take 3x224x224 pixels in [0, 1] and end in logits. Each export is compared with
-PyTorch.
+fixed time, because random weights hide quantization error. Those of FINE_TUNED_NAMES start from ImageNet weights, and
+have one binary score per label. The U-Net learns which pixels of a blurred scan are bright. All take 3x224x224 pixels
+in [0, 1] and end in logits. Each export is compared with PyTorch.
+
+NAME.onnx comes from the TorchScript exporter, and NAME_dynamo.onnx from PyTorch's default one, which needs onnxscript.
 """
 
 import argparse
@@ -28,10 +30,20 @@ from train_demo_model import LABELS, augment_images, load_split
 IMAGE_SIZE = 224
 BATCH_SIZE = 16
 PRETRAINED_NAMES = {"resnet18": "timm/resnet18.a1_in1k", "resnet50": "timm/resnet50.a1_in1k"}
-SIGMOID_NAME = "resnet50_sigmoid"
+FINE_TUNED_NAMES = {
+    "resnet50_sigmoid": PRETRAINED_NAMES["resnet50"],
+    "efficientnet_b0": "timm/efficientnet_b0.ra_in1k",
+    "mobilenet_v3": "timm/mobilenetv3_large_100.ra_in1k",
+    "convnext_tiny": "timm/convnext_tiny.fb_in1k",
+}
+UNET_NAME = "unet"
 # VGG-11 and SqueezeNet have no batch normalisation and diverge at the others' rate.
 PEAK_LEARNING_RATES = {
-    SIGMOID_NAME: 3e-4,
+    "resnet50_sigmoid": 3e-4,
+    "efficientnet_b0": 3e-4,
+    "mobilenet_v3": 3e-4,
+    "convnext_tiny": 5e-5,
+    UNET_NAME: 1e-3,
     "resnet34": 1e-3,
     "densenet121": 1e-3,
     "mobilenet_v2": 1e-3,
@@ -54,6 +66,33 @@ class NormalizedNetwork(nn.Module):
         return logits
 
 
+class UNet(nn.Module):
+    """A ResNet-18 encoder, four bilinear decoder stages and a transposed convolution, for one mask."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.encoder = timm.create_model(f"hf_hub:{PRETRAINED_NAMES['resnet18']}", pretrained=True, features_only=True)
+        self.stages = nn.ModuleList(
+            nn.Sequential(
+                nn.Conv2d(input_count, output_count, 3, padding=1),
+                nn.BatchNorm2d(output_count),
+                nn.ReLU(),
+                nn.Conv2d(output_count, output_count, 3, padding=1),
+                nn.BatchNorm2d(output_count),
+                nn.ReLU(),
+            )
+            for input_count, output_count in ((768, 256), (384, 128), (192, 64), (128, 32))
+        )
+        self.head = nn.ConvTranspose2d(32, 1, 2, 2)
+
+    def forward(self, images: Tensor) -> Tensor:
+        *skips, features = self.encoder(images)
+        for stage, skip in zip(self.stages, reversed(skips), strict=True):
+            features = stage(torch.cat([functional.interpolate(features, scale_factor=2, mode="bilinear"), skip], 1))
+        logits: Tensor = self.head(features)
+        return logits
+
+
 def compute_logits(network: nn.Module, gray_images: Tensor) -> Tensor:
     with torch.autocast("cpu", torch.bfloat16):
         logits: Tensor = network(gray_images.expand(-1, 3, -1, -1).contiguous(memory_format=torch.channels_last))
@@ -71,8 +110,12 @@ def train_network(network: nn.Module, name: str, scans: Path, duration_s: float)
         warmup = min(1.0, 0.01 + progress / 0.15)
         optimizer.param_groups[0]["lr"] = PEAK_LEARNING_RATES[name] * warmup * (1 + math.cos(math.pi * progress)) / 2
         indices = torch.randint(len(images), (BATCH_SIZE,))
-        logits = compute_logits(network, augment_images(images[indices]))
-        if name == SIGMOID_NAME:
+        batch = augment_images(images[indices])
+        logits = compute_logits(network, batch)
+        if name == UNET_NAME:
+            masks = (functional.avg_pool2d(batch, 9, 1, 4) > 0.6).float()
+            loss = functional.binary_cross_entropy_with_logits(logits, masks)
+        elif name in FINE_TUNED_NAMES:
             findings = functional.one_hot(targets[indices], len(LABELS)).float()
             loss = functional.binary_cross_entropy_with_logits(logits, findings)
         else:
@@ -82,24 +125,33 @@ def train_network(network: nn.Module, name: str, scans: Path, duration_s: float)
         optimizer.step()
         step_count += 1
     network.eval()
+    print(f"{step_count} steps", file=sys.stderr)
+
+
+def print_accuracy(network: nn.Module, scans: Path) -> None:
     images, targets = load_split(scans / "test", IMAGE_SIZE)
     with torch.no_grad():
         predictions = torch.cat([compute_logits(network, batch).argmax(1) for batch in torch.split(images, BATCH_SIZE)])
-    print(f"{step_count} steps, test accuracy {(predictions == targets).float().mean():.1%}", file=sys.stderr)
+    print(f"test accuracy {(predictions == targets).float().mean():.1%}", file=sys.stderr)
 
 
 def create_network(name: str, scans: Path, duration_s: float) -> nn.Module:
     if name in PRETRAINED_NAMES:
         return NormalizedNetwork(timm.create_model(f"hf_hub:{PRETRAINED_NAMES[name]}", pretrained=True)).eval()
-    network = NormalizedNetwork(
-        timm.create_model(f"hf_hub:{PRETRAINED_NAMES['resnet50']}", pretrained=True, num_classes=len(LABELS))
-        if name == SIGMOID_NAME
-        else torchvision.models.get_model(name, num_classes=len(LABELS))
-    )
+    network: nn.Module
+    if name == UNET_NAME:
+        network = UNet()
+    elif name in FINE_TUNED_NAMES:
+        network = timm.create_model(f"hf_hub:{FINE_TUNED_NAMES[name]}", pretrained=True, num_classes=len(LABELS))
+    else:
+        network = torchvision.models.get_model(name, num_classes=len(LABELS))
+    network = NormalizedNetwork(network)
     for module in network.modules():
         if isinstance(module, nn.Conv2d):
             module.weight.data = module.weight.data.contiguous(memory_format=torch.channels_last)
     train_network(network, name, scans, duration_s)
+    if name != UNET_NAME:
+        print_accuracy(network, scans)
     return network
 
 
@@ -108,7 +160,11 @@ def check_export(network: nn.Module, path: Path, scans: Path) -> None:
     images = load_split(scans / "test", IMAGE_SIZE)[0][::20].expand(-1, 3, -1, -1).contiguous()
     with torch.no_grad():
         expected = network(images).numpy()
-    error = abs(onnxruntime.InferenceSession(path).run(None, {"image": images.numpy()})[0] - expected).max()
+    session = onnxruntime.InferenceSession(path)
+    error = max(
+        abs(session.run(None, {"image": image[None].numpy()})[0][0] - logits).max()
+        for image, logits in zip(images, expected, strict=True)
+    )
     print(f"largest logit difference from PyTorch: {error:.1e}", file=sys.stderr)
     if not error <= 1e-3:
         sys.exit(f"the logits of {path} differ from PyTorch's by {error}, expected at most 0.001")
@@ -128,18 +184,20 @@ def main() -> None:
         print(name, file=sys.stderr)
         torch.manual_seed(0)
         network = create_network(name, arguments.scans, arguments.training_duration_s)
-        path = arguments.output / f"{name}.onnx"
-        torch.onnx.export(
-            network,
-            (torch.zeros(1, 3, IMAGE_SIZE, IMAGE_SIZE),),
-            path,
-            input_names=["image"],
-            output_names=["logits"],
-            dynamic_axes={"image": {0: "batch"}, "logits": {0: "batch"}},
-            opset_version=17,
-            dynamo=False,
-        )
-        check_export(network, path, arguments.scans)
+        for is_dynamo in (False, True):
+            path = arguments.output / f"{name}{'_dynamo' * is_dynamo}.onnx"
+            torch.onnx.export(
+                network,
+                (torch.zeros(1, 3, IMAGE_SIZE, IMAGE_SIZE),),
+                path,
+                input_names=["image"],
+                output_names=["logits"],
+                dynamic_axes=None if is_dynamo else {"image": {0: "batch"}, "logits": {0: "batch"}},
+                opset_version=None if is_dynamo else 17,
+                dynamo=is_dynamo,
+                verbose=False,
+            )
+            check_export(network, path, arguments.scans)
 
 
 if __name__ == "__main__":

@@ -229,7 +229,9 @@ std::string ContractOptions::format_contract(const model::Manifest& manifest) co
     text += format_line("--deviation", join(options_.deviations));
   }
   for (const model::ContractTerm& term : model::describe_contract(manifest)) {
-    text += format_line(convert_to_flag(term.name), term.value);
+    // The graph decides which maps are masks.
+    text += term.name == "masks" ? fmt::format("  masks {}\n", term.value)
+                                 : format_line(convert_to_flag(term.name), term.value);
   }
   if (labels_path_.empty()) {
     text += format_line("--labels",

@@ -10,7 +10,17 @@
 namespace twinfer::compiler {
 namespace {
 
-constexpr int kMaxActivationBits = 20;
+constexpr BitRange kNarrowActivationBits{kMinBits, 20};
+// With the minimum, every shift and shortcut's multiplier has at most 30 bits.
+constexpr BitRange kWideActivationBits{5, 24};
+// A normalization's sum of squares has twice as many bits, and those of its channel count.
+constexpr int kMaxNormalizedBits = 20;
+// Behind saturated gates a tensor has hardly any gradient, but large errors in it would end the saturation.
+constexpr int kMinFactorBits = 8;
+// A spline's table may add as much variance as its rounding, and adds about half as much.
+constexpr double kSplineVarianceFactor = 1.5;
+// Its product of the slope and the fraction makes a spline's bit cost about twice as much as a ReLU's.
+constexpr double kSplineCostFactor = 2;
 // Five bits leave a thousandth of the weights' variance, and a dealer's gate shifts them out in one flight.
 constexpr int kPreferredResidualBits = 5;
 constexpr int kMaxResidualBits = 8;
@@ -42,6 +52,7 @@ struct Layer {
   double activation_gain = 0;  // 1 if the result is rounded.
   double bias_gain = 0;
   int residual_bits = 0;
+  BitRange activation_bits{kMinBits, kWideActivationBits.maximum};
   std::vector<WeightNoise> incoming;
   std::vector<WeightNoise> outgoing;
   // A shortcut's multiplier is an integer, so its source has at most its root's accumulator bits.
@@ -73,16 +84,19 @@ std::vector<double> count_opened_elements(const Graph& graph) {
   return element_counts;
 }
 
-int estimate_residual_bit_budget(const Graph& graph, const GraphNode& convolution) {
+int estimate_residual_bit_budget(const Graph& graph, const GraphNode& convolution, int max_ring_bits) {
   // Half of the residuals are positive, and those are a quarter of a step on average. This allows twice as much.
   double sum = static_cast<double>(convolution.weights.rows() + 1) / 4;
-  for (NodeIndex input = convolution.inputs[0]; graph.nodes[input].is_pool(); input = graph.nodes[input].inputs[0]) {
-    sum *= graph.nodes[input].kind == NodeKind::kAveragePool ? get_common_divisor(graph.nodes[input]) : 1;
+  for (NodeIndex input = convolution.inputs[0];
+       graph.nodes[input].is_pool() || graph.nodes[input].kind == NodeKind::kResampling;
+       input = graph.nodes[input].inputs[0]) {
+    sum *= get_common_divisor(graph.nodes[input]);
   }
-  return kMaxResidualSumBits - std::ilogb(sum) - 1;
+  return get_max_residual_sum_bits(max_ring_bits) - std::ilogb(sum) - 1;
 }
 
-std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity) {
+std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
+                                   int max_ring_bits) {
   const std::vector<NodeIndex> roots = find_roots(graph);
   const std::vector<std::vector<NodeIndex>> channel_sources = find_channel_sources(graph);
   const std::vector<double> opened_element_counts = count_opened_elements(graph);
@@ -100,7 +114,27 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
     const GraphNode& node = graph.nodes[index];
     const std::vector<NodeIndex>& sources = channel_sources[node.inputs[0]];
     Layer& layer = layers[roots[index]];
-    if (node.is_activation()) {
+    if (node.kind == NodeKind::kFunction) {
+      layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
+      layer.activation_cost += kSplineCostFactor * costs.activation_bit * node.shape.get_element_count();
+      const double input_gain = sensitivity.compute_mean_squared_gradients(index).sum();
+      const double result_gain = sensitivity.compute_spline_errors(index).get_rounding_gain();
+      layer.activation_gain = kSplineVarianceFactor * (1 + (input_gain > 0 ? result_gain / input_gain : 0));
+      layer.activation_bits = get_spline_bit_range(*node.function, ranges[index][0]);
+    } else if (node.kind == NodeKind::kTruncation || node.kind == NodeKind::kInverseDeviation) {
+      layer.activation_cost += costs.activation_bit * node.shape.get_element_count();
+      layer.activation_gain = 1;
+      layer.activation_bits.minimum = kMinFactorBits;
+      layers[sources[0]].activation_cost += costs.accumulator_bit * node.shape.get_element_count();
+    } else if (node.kind == NodeKind::kProduct) {
+      const NodeIndex factor_source = channel_sources[node.inputs[1]][0];
+      layers[factor_source].activation_cost += costs.accumulator_bit * node.shape.get_element_count();
+      for (Layer* factor : {&layers[sources[0]], &layers[factor_source]}) {
+        factor->activation_cost += costs.opened_bit * node.shape.get_element_count();
+        factor->activation_bits.minimum = std::max(factor->activation_bits.minimum, kMinFactorBits);
+      }
+    } else if (node.is_activation()) {
+      layer.activation_bits.maximum = node.has_uniform_range ? kMaxNormalizedBits : layer.activation_bits.maximum;
       layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
       // A stem with a narrow input only truncates, so its gate costs nothing for the bits above its shift.
       layer.activation_cost +=
@@ -116,7 +150,8 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
         gains[sources[channel]] += channel_gains[channel];
       }
       for (const auto& [source, gain] : gains) {
-        layer.incoming.push_back({source, roots[index], gain, estimate_residual_bit_budget(graph, node)});
+        layer.incoming.push_back(
+            {source, roots[index], gain, estimate_residual_bit_budget(graph, node, max_ring_bits)});
         layers[source].outgoing.push_back(layer.incoming.back());
       }
     } else if (node.kind == NodeKind::kMaxPool) {
@@ -169,6 +204,7 @@ void minimize_over_bits(int& bits, int minimum, int maximum, Function compute_ob
 std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const AllocationLimits& limits,
                                          double price) {
   const std::vector<int>& max_accumulator_bits = limits.max_accumulator_bits;
+  const BitRange allowed_bits = limits.max_ring_bits > kNarrowRingBits ? kWideActivationBits : kNarrowActivationBits;
   std::vector<Precision> precisions(layers.size());
   precisions[0].activation_bits = limits.min_input_bits;
   for (NodeIndex index = 1; index < layers.size(); ++index) {
@@ -181,7 +217,7 @@ std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const
     const double ratio = 0.75 * price * layers[index].mean_gain *
                          compute_parameter_variance(layers[index], index, precisions) /
                          std::max(layers[index].accumulator_cost, 1e-9);
-    const int best_bits = static_cast<int>(std::ceil(std::log2(std::clamp(ratio, 1.0, 0x1p64)) / 2));
+    const int best_bits = static_cast<int>(std::ceil(std::log2(std::clamp(ratio, 1.0, 0x1p80)) / 2));
     bits = std::min(std::max(best_bits, minimum), max_accumulator_bits[index]);
   };
   std::vector<int> min_accumulator_bits(layers.size(), kMinBits);
@@ -192,7 +228,7 @@ std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const
         continue;
       }
       int& bits = precisions[index].activation_bits;
-      int max_bits = std::min(kMaxActivationBits, max_accumulator_bits[index]);
+      int max_bits = std::min({allowed_bits.maximum, layer.activation_bits.maximum, max_accumulator_bits[index]});
       for (const NodeIndex root : layer.shortcut_roots) {
         max_bits = std::min(max_bits, max_accumulator_bits[root]);
       }
@@ -211,7 +247,8 @@ std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const
         }
         return objective;
       };
-      minimize_over_bits(bits, index == 0 ? limits.min_input_bits : kMinBits, max_bits, compute_objective);
+      const int min_bits = std::min(std::max(allowed_bits.minimum, layer.activation_bits.minimum), max_bits);
+      minimize_over_bits(bits, index == 0 ? limits.min_input_bits : min_bits, max_bits, compute_objective);
       update_accumulator(index, std::max(bits, min_accumulator_bits[index]));
       for (const NodeIndex root : layer.shortcut_roots) {
         min_accumulator_bits[root] = std::max(min_accumulator_bits[root], bits);
@@ -284,7 +321,7 @@ BitAllocation allocate_layers(std::vector<Layer> layers, const Sensitivity& sens
 
 BitAllocation allocate_bits(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
                             const AllocationLimits& limits) {
-  std::vector<Layer> layers = describe_layers(graph, ranges, sensitivity);
+  std::vector<Layer> layers = describe_layers(graph, ranges, sensitivity, limits.max_ring_bits);
   layers[0].activation_gain = limits.is_input_exact ? 0 : 1;
   const BitAllocation allocation = allocate_layers(layers, sensitivity, limits, kPreferredResidualBits);
   return allocation.miss_rate <= kMaxMissRate

@@ -6,7 +6,7 @@
 
 namespace twinfer::compiler {
 
-// Of an activation or an output.
+// Of an output, or of a node with its own scale. One that is no activation has only activation bits.
 struct Precision {
   // The linear tree is accumulated at the scale range / 2^accumulator_bits.
   int accumulator_bits = 0;
@@ -30,6 +30,13 @@ struct BitAllocation {
   NodeIndex noisiest_node = 0;
 };
 
+inline constexpr int kNarrowRingBits = 32;
+// The widest ring of a convolution whose triples the lattice parameters can decrypt.
+inline constexpr int kWideRingBits = 38;
+
+// A wider result than 32 bits is truncated, which takes up to two more bits.
+inline int get_max_output_bits(int max_ring_bits) { return std::max(kNarrowRingBits, max_ring_bits - 2); }
+
 struct AllocationLimits {
   double tolerance = 0;
   // The measured error relative to the predicted one.
@@ -38,17 +45,16 @@ struct AllocationLimits {
   bool is_input_exact = true;
   std::vector<int> max_accumulator_bits;  // Indexed by node.
   int min_input_bits = imaging::kMinInputBits;
+  int max_ring_bits = kNarrowRingBits;
 };
 
 inline constexpr int kMinBits = 2;
-inline constexpr int kMaxRingBits = 32;
-inline constexpr int kMaxAccumulatorBits = 29;
 inline constexpr double kTargetMissRate = 1e-5;
 // Where the rings limit the precision, a rate up to this one is preferred to weight residuals.
 inline constexpr double kMaxMissRate = 3e-4;
 
 // A convolution's products with its weight residuals must provably sum to less than 2 to this power.
-inline constexpr int kMaxResidualSumBits = 30;
+inline int get_max_residual_sum_bits(int max_ring_bits) { return max_ring_bits - 2; }
 
 // Returns the most precise allocation within the limits if none reaches kMaxMissRate.
 BitAllocation allocate_bits(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,

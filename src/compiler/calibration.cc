@@ -28,6 +28,8 @@ Margins select_margins(const GraphNode& node) {
 
 // The smallest mean peak of a ReLU that is rarely active, relative to the magnitude of its input.
 constexpr double kMinInputFraction = 0.1;
+// A scan is out of range if a deviation is this many times below the smallest calibrated one.
+constexpr double kInverseDeviationMargin = 4;
 
 // For each channel of each activation, its input and each output, the largest magnitude over all inputs.
 Result<std::vector<ChannelVector>> measure_peaks(const Graph& graph, const CalibrationInputs& inputs) {
@@ -65,17 +67,32 @@ ChannelVector compute_limits(const GraphNode& node, const ChannelVector& peak, c
   return peak_factor * peak + mean_factor * (mean_peak > 0 ? mean_peak : 1);
 }
 
-// No range needs to exceed what the weights allow, which is little more than the peaks in the first layer.
+bool is_signed(const GraphNode& node) { return node.kind == NodeKind::kRescale || node.kind == NodeKind::kTruncation; }
+
+double round_up_to_power_of_two(double value) { return std::exp2(std::ceil(std::log2(value))); }
+
+// The function fixes the scale, so its range is public. A rectifier's range begins with the negative half of its table.
+double round_function_range(const ActivationFunction& function, double limit) {
+  const double end = function.get_table_end();
+  return function.is_rectifier() ? end * round_up_to_power_of_two(std::max(limit / end, 1.0) + 1) : end;
+}
+
+// No range needs to exceed what the weights allow, which is little more than the peaks in the first layer. Also rounds
+// the ranges that are public.
 void limit_to_bounds(const Graph& graph, Ranges& ranges) {
   FloatBounds bounds(graph, 0, ranges[0][0]);
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
     const GraphNode& node = graph.nodes[index];
-    if (node.is_activation()) {
+    if (node.is_activation() || node.kind == NodeKind::kTruncation) {
       const ChannelIntervals& input = bounds.get_intervals(node.inputs[0]);
-      const ChannelVector needed =
-          node.kind == NodeKind::kRelu ? input.maxima : ChannelVector(2 * input.maxima.max(-input.minima));
+      const ChannelVector needed = is_signed(node) ? ChannelVector(2 * input.maxima.max(-input.minima)) : input.maxima;
       // A very narrow range would widen the proved ring.
       ranges[index] = ranges[index].min((kBoundMargin * needed).max(ranges[index].minCoeff() / 10));
+    }
+    if (node.kind == NodeKind::kFunction) {
+      ranges[index].setConstant(round_function_range(*node.function, ranges[index].maxCoeff()));
+    } else if (node.has_uniform_range || node.kind == NodeKind::kInverseDeviation) {
+      ranges[index].setConstant(round_up_to_power_of_two(ranges[index].maxCoeff()));
     }
     bounds.update_node(index, ranges[index]);
   }
@@ -88,8 +105,10 @@ Result<Ranges> calibrate_ranges(const Graph& graph, const CalibrationInputs& inp
   Ranges ranges(graph.nodes.size());
   ranges[0].setConstant(graph.nodes[0].shape.channel_count, inputs.white_level);
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
-    if (const GraphNode& node = graph.nodes[index]; node.is_activation()) {
-      const double sign_factor = node.kind == NodeKind::kRescale ? 2 : 1;
+    if (const GraphNode& node = graph.nodes[index]; node.kind == NodeKind::kInverseDeviation) {
+      ranges[index] = (kInverseDeviationMargin * margin_factor * peaks[index]).min(1 / std::sqrt(node.epsilon));
+    } else if (node.has_own_scale()) {
+      const double sign_factor = is_signed(node) ? 2 : 1;
       ranges[index] = sign_factor * margin_factor * compute_limits(node, peaks[index], peaks[node.inputs[0]]);
     }
   }
@@ -107,7 +126,7 @@ Result<Ranges> calibrate_ranges(const Graph& graph, const CalibrationInputs& inp
   // An output's scale is public, so it is one power of two.
   for (const GraphOutput& output : graph.outputs) {
     const double peak = peaks[output.node].maxCoeff();
-    ranges[output.node].setConstant(peaks[output.node].size(), peak > 0 ? std::exp2(std::ceil(std::log2(peak))) : 1);
+    ranges[output.node].setConstant(peaks[output.node].size(), peak > 0 ? round_up_to_power_of_two(peak) : 1);
   }
   propagate_ranges(graph, ranges);
   return ranges;
@@ -140,13 +159,19 @@ std::vector<std::vector<NodeIndex>> find_scale_groups(const Graph& graph) {
 void propagate_ranges(const Graph& graph, Ranges& ranges) {
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
     const GraphNode& node = graph.nodes[index];
-    if (!node.is_activation() && !node.is_linear()) {
+    const ChannelVector& input_range = ranges[node.inputs[0]];
+    if (node.kind == NodeKind::kTruncation) {
+      ranges[index] = input_range * round_up_to_power_of_two((ranges[index] / input_range).maxCoeff());
+    } else if (node.kind == NodeKind::kProduct) {
+      const ChannelVector& factor_range = ranges[node.inputs[1]];
+      ranges[index] = input_range * factor_range.replicate(1, input_range.size() / factor_range.size());
+    } else if (!node.has_own_scale() && !node.is_linear()) {
       ranges[index].resize(node.shape.channel_count);
       for (Eigen::Index first_channel = 0; const NodeIndex input : node.inputs) {
         ranges[index].segment(first_channel, ranges[input].size()) = ranges[input];
         first_channel += ranges[input].size();
       }
-      ranges[index] /= node.kind == NodeKind::kAveragePool ? get_common_divisor(node) : 1;
+      ranges[index] /= get_common_divisor(node);
     }
   }
 }

@@ -25,7 +25,8 @@ Result<Ranges> calibrate_ranges(const Graph& graph, const CalibrationInputs& inp
 // For each node, the activations that shortcuts connect it to, including itself.
 std::vector<std::vector<NodeIndex>> find_scale_groups(const Graph& graph);
 
-// Derives the ranges of pools and concatenations from those of the input and the activations.
+// Derives the ranges of the nodes without their own scale from those of their inputs, and widens a truncation's to a
+// power of two times its input's.
 void propagate_ranges(const Graph& graph, Ranges& ranges);
 
 // Whether an activation's gate clamps every channel exactly where the float graph does.

@@ -165,7 +165,8 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
   if (options.preprocessing.is_transposed) {
     transpose_graph(imported);
   }
-  TWINFER_RETURN_IF_ERROR(prepare_heat_maps(imported, options.has_heat_maps, options.tolerance));
+  TWINFER_RETURN_IF_ERROR(
+      prepare_heat_maps(imported, options.has_heat_maps, options.tolerance, options.output_activations));
   // Before any image is loaded. A gray channel may replace the three.
   TWINFER_RETURN_IF_ERROR(
       model::validate_input_share({imported.nodes[0].shape.height, imported.nodes[0].shape.width, 1}));

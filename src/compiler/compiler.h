@@ -54,7 +54,7 @@ struct Compilation {
 inline constexpr size_t kMinImageCount = 8;
 
 // Holds out every fourth image of `calibration_directory`. Fails if the model misses the tolerance on those or on
-// perturbed copies of them, or if it cannot reach the tolerance in 32-bit rings.
+// perturbed copies of them, or if it cannot reach the tolerance in the widest rings.
 Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
                                   const std::filesystem::path& calibration_directory, const CompileOptions& options);
 

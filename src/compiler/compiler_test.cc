@@ -9,6 +9,7 @@
 #include "compiler/matrix_product.h"
 #include "compiler/model_description.h"
 #include "compiler/onnx_constant.h"
+#include "compiler/operations/convolution.h"
 #include "compiler/quantizer.h"
 #include "compiler/rewrites.h"
 #include "compiler/tuning.h"
@@ -176,8 +177,9 @@ class QuantizationTest : public ::testing::Test {
   }
 
   BitAllocation allocate(double tolerance) const {
-    return allocate_bits(graph_, ranges_, sensitivity_,
-                         {tolerance, 1, true, std::vector(graph_.nodes.size(), kMaxAccumulatorBits)});
+    return allocate_bits(
+        graph_, ranges_, sensitivity_,
+        {tolerance, 1, true, std::vector(graph_.nodes.size(), kNarrowRingBits - kMinGateHeadroomBits)});
   }
 
   Graph graph_ = rewrite_graph(build_graph());
@@ -200,7 +202,7 @@ TEST_F(QuantizationTest, HeadroomBitsPredictTheProofForTheEnforcedInputRange) {
   const std::vector<int> headroom_bits = fit_headroom_bits(graph_, sensitivity_, ranges_);
   std::vector<Precision> precisions = allocate(1e-3).precisions;
   for (const int excess_bits : {0, 1}) {
-    precisions[2].accumulator_bits = kMaxRingBits - headroom_bits[2] + excess_bits;
+    precisions[2].accumulator_bits = kNarrowRingBits - headroom_bits[2] + excess_bits;
     QuantizedGraph quantized = *quantize_graph(graph_, ranges_, sensitivity_, precisions);
     EXPECT_EQ(quantized.excess_bits[2], excess_bits);
     EXPECT_EQ(model::assign_bit_widths(quantized.program, quantized.parameters, model::InputRange::kEnforced).is_ok(),
@@ -214,7 +216,7 @@ TEST_F(QuantizationTest, NarrowInputIsProvedForTheEnforcedRangeInThePredictedRin
   std::vector<Precision> precisions = allocate(1e-3).precisions;
   // A narrow gate declares two more bits than it uses. If those do not fit, it clamps.
   for (const int spare_bits : {2, 1}) {
-    precisions[2].accumulator_bits = kMaxRingBits - headroom_bits[2] - spare_bits;
+    precisions[2].accumulator_bits = kNarrowRingBits - headroom_bits[2] - spare_bits;
     const QuantizedGraph quantized = *quantize_graph(graph_, ranges_, sensitivity_, precisions);
     const model::Node& node = quantized.program.nodes[quantized.tensors[2]];
     const auto& requantize = std::get<model::Requantize>(node.operation);

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "compiler/float_evaluator.h"
 #include "compiler/graph_rebuild.h"
+#include "compiler/operations/convolution.h"
 
 namespace twinfer::compiler {
 namespace {
@@ -102,13 +102,13 @@ void absorb_padding(const Graph& graph, GraphNode& node) {
   }
 }
 
-// Turns second(first(x)) into first(second(x)). `first` has no other consumer, and one of the two is a pool.
+// Turns second(first(x)) into first(second(x)). One of the two is a pool or a resampling.
 NodeIndex swap_with_input(Graph& graph, GraphNode second) {
   // A copy, since later passes visit unused nodes too.
   GraphNode first = graph.nodes[second.inputs[0]];
   const ring::Shape output_shape = second.shape;
   second.inputs = first.inputs;
-  if (second.is_pool()) {
+  if (second.kind != NodeKind::kRelu) {
     second.shape.channel_count = graph.get_input_shape(first).channel_count;
   } else {
     second.shape = graph.get_input_shape(first);
@@ -135,6 +135,11 @@ NodeIndex fold_node(Graph& graph, GraphNode node, const NodeOrigin& origin) {
   }
   if (origin.is_only_consumer && node.kind == NodeKind::kRelu && producer.kind == NodeKind::kMaxPool &&
       graph.nodes[producer.inputs[0]].is_linear()) {
+    return swap_with_input(graph, std::move(node));
+  }
+  // A later convolution can then absorb the map.
+  if (node.kind == NodeKind::kResampling && graph.is_affine_map(producer) && producer.bias.rows() == 1 &&
+      (producer.bias.isZero(0) || !(node.row_map.reads_zero() || node.column_map.reads_zero()))) {
     return swap_with_input(graph, std::move(node));
   }
   if (node.kind == NodeKind::kConvolution) {

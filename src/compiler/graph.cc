@@ -46,6 +46,39 @@ NodeIndex Graph::add_sum(std::string name, NodeIndex left, NodeIndex right) {
   return add_node({std::move(name), NodeKind::kAdd, {left, right}, nodes[left].shape});
 }
 
+NodeIndex Graph::add_resampling(std::string name, NodeIndex input, AxisMap row_map, AxisMap column_map) {
+  const ring::Shape& shape = nodes[input].shape;
+  return add_node(
+      {.name = std::move(name),
+       .kind = NodeKind::kResampling,
+       .inputs = {input},
+       .shape = {row_map.get_output_size(shape.height), column_map.get_output_size(shape.width), shape.channel_count},
+       .row_map = std::move(row_map),
+       .column_map = std::move(column_map)});
+}
+
+NodeIndex Graph::add_product(std::string name, NodeIndex input, NodeIndex factors) {
+  return add_node({std::move(name), NodeKind::kProduct, {input, factors}, nodes[input].shape});
+}
+
+NodeIndex Graph::add_normalization(const std::string& name, NodeIndex input, bool subtracts_mean, double epsilon) {
+  const ring::Shape shape = nodes[input].shape;
+  input = add_node({.name = name + "/rescale",
+                    .kind = NodeKind::kRescale,
+                    .inputs = {input},
+                    .shape = shape,
+                    .has_uniform_range = true});
+  if (subtracts_mean) {
+    input = add_node({name + "/center", NodeKind::kCentering, {input}, shape});
+  }
+  return add_product(name, input,
+                     add_node({.name = name + "/inverse_deviation",
+                               .kind = NodeKind::kInverseDeviation,
+                               .inputs = {input},
+                               .shape = {shape.height, shape.width, 1},
+                               .epsilon = epsilon}));
+}
+
 NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inputs) {
   if (inputs.size() == 1) {
     return inputs[0];
@@ -64,6 +97,11 @@ NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inpu
 bool Graph::is_affine_map(const GraphNode& node) const {
   return node.kind == NodeKind::kConvolution && node.window == ring::Window{} && node.shape == get_input_shape(node) &&
          node.group_count == node.shape.channel_count;
+}
+
+bool Graph::has_spline_or_product() const {
+  return std::ranges::any_of(
+      nodes, [](const GraphNode& node) { return node.kind == NodeKind::kFunction || node.kind == NodeKind::kProduct; });
 }
 
 std::span<const GraphOutput> Graph::get_score_outputs() const {
@@ -97,9 +135,12 @@ uint64_t get_common_divisor(const std::vector<uint32_t>& divisors, const ring::W
   return multiple;
 }
 
-double get_common_divisor(const GraphNode& pool) {
-  return static_cast<double>(get_common_divisor(pool.row_divisors, pool.window.rows) *
-                             get_common_divisor(pool.column_divisors, pool.window.columns));
+double get_common_divisor(const GraphNode& node) {
+  if (node.kind != NodeKind::kAveragePool) {
+    return static_cast<double>(node.row_map.divisor) * node.column_map.divisor;
+  }
+  return static_cast<double>(get_common_divisor(node.row_divisors, node.window.rows) *
+                             get_common_divisor(node.column_divisors, node.window.columns));
 }
 
 }  // namespace twinfer::compiler

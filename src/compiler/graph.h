@@ -3,10 +3,13 @@
 
 #include <Eigen/Core>
 #include <cmath>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "compiler/activation_function.h"
+#include "compiler/axis_map.h"
 #include "model/manifest.h"
 #include "ring/shape.h"
 
@@ -25,8 +28,17 @@ enum class NodeKind {
   kMaxPool,
   kAveragePool,  // With a 1x1 window it pads with zeros.
   kRelu,
-  kRescale,  // The identity. Becomes a signed Requantize.
+  kRescale,           // The identity. Becomes a signed Requantize.
+  kFunction,          // A smooth activation. Becomes a Spline.
+  kResampling,        // Upsamples, flips, pads or repeats the rows and columns.
+  kProduct,           // Of two tensors, of which the second may have the size 1 along any axis.
+  kTruncation,        // The identity. Multiplies the scale of each channel by the same power of two.
+  kCentering,         // Subtracts the mean of the channels at each position.
+  kInverseDeviation,  // 1 / sqrt(the mean square of the channels + epsilon), at each position.
 };
+
+// A kTruncation omits its clamp if its proved interval is at most this multiple of its range.
+inline constexpr int kMaxUnclampedRangeCount = 2;
 
 struct GraphNode {
   std::string name;
@@ -52,8 +64,24 @@ struct GraphNode {
   // Of an imported convolution that crops or resizes one axis: the input position of its first output. The window's
   // other taps have the weight 0.
   std::optional<double> sample_offset;
+  std::shared_ptr<const ActivationFunction> function;  // Of a kFunction.
+  // Of a kResampling.
+  AxisMap row_map;
+  AxisMap column_map;
+  double epsilon = 0;  // Of a kInverseDeviation.
+  // All channels of the kRescale have one range, so that they can be added without secret weights.
+  bool has_uniform_range = false;
 
-  bool is_activation() const { return kind == NodeKind::kRelu || kind == NodeKind::kRescale; }
+  // Whether the node is the root of a tree of linear nodes.
+  bool is_activation() const {
+    return kind == NodeKind::kRelu || kind == NodeKind::kRescale || kind == NodeKind::kFunction;
+  }
+  // Whether the node rounds its result to a number of bits of its own.
+  bool has_own_scale() const {
+    return is_activation() || kind == NodeKind::kTruncation || kind == NodeKind::kInverseDeviation;
+  }
+  // Whether the node's scale cannot follow that of a shortcut.
+  bool has_fixed_scale() const { return is_clipped() || kind == NodeKind::kFunction || has_uniform_range; }
   bool is_linear() const { return kind == NodeKind::kConvolution || kind == NodeKind::kAdd; }
   bool is_pool() const { return kind == NodeKind::kMaxPool || kind == NodeKind::kAveragePool; }
   bool is_clipped() const { return std::isfinite(upper_limit); }
@@ -77,6 +105,8 @@ struct GraphOutput {
   double typical_magnitude = 0;
   // Of a Sigmoid map, whose errors shrink with its cells: the tolerance also holds far below `typical_magnitude`.
   bool is_precise_when_empty = false;
+  // A segmentation mask. The scores' tolerance applies to each of its cells.
+  bool is_mask = false;
 };
 
 // Node 0 is the only input.
@@ -99,11 +129,18 @@ struct Graph {
   NodeIndex add_channel_map(std::string name, NodeIndex input, Matrix weights);
   NodeIndex add_relu(std::string name, NodeIndex input, double upper_limit = INFINITY);
   NodeIndex add_sum(std::string name, NodeIndex left, NodeIndex right);
+  NodeIndex add_resampling(std::string name, NodeIndex input, AxisMap row_map, AxisMap column_map);
+  // Each side and the channel count of `factors` is 1 or that of `input`.
+  NodeIndex add_product(std::string name, NodeIndex input, NodeIndex factors);
+  // Divides the channels at each position by the root of their mean square plus `epsilon`.
+  NodeIndex add_normalization(const std::string& name, NodeIndex input, bool subtracts_mean, double epsilon);
   // Returns the input itself if there is only one.
   NodeIndex add_concatenation(std::string name, std::vector<NodeIndex> inputs);
 
   const ring::Shape& get_input_shape(const GraphNode& node) const { return nodes[node.inputs[0]].shape; }
   bool is_affine_map(const GraphNode& node) const;
+  // Whether a node is a smooth activation or a product, whose ranges often need more than 32 bits.
+  bool has_spline_or_product() const;
   bool is_map(const GraphOutput& output) const { return nodes[output.node].get_position_count() > 1; }
   // The outputs before the first map.
   std::span<const GraphOutput> get_score_outputs() const;
@@ -122,7 +159,8 @@ std::string shorten_name(std::string name);
 
 // The least common multiple of an average pool's divisors along one axis, or a value above 2^20 if it is larger.
 uint64_t get_common_divisor(const std::vector<uint32_t>& divisors, const ring::WindowAxis& axis);
-// The same for both axes together. The integer program computes the average times this value.
-double get_common_divisor(const GraphNode& pool);
+// The integer program computes the node's result times this value: the product of both axes' divisors for an average
+// pool or a resampling, and otherwise 1.
+double get_common_divisor(const GraphNode& node);
 
 }  // namespace twinfer::compiler

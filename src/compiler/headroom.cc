@@ -9,6 +9,7 @@ namespace twinfer::compiler {
 namespace {
 
 constexpr int kMaxHeadroomBits = 32;
+constexpr int kMinSplineHeadroomBits = 2;  // See model::Spline.
 
 class HeadroomFitter {
  public:
@@ -24,7 +25,7 @@ class HeadroomFitter {
       if (graph.nodes[index].is_activation()) {
         const ChannelVector variances = sensitivity.compute_mean_squared_gradients(index) * ranges[index].square();
         variance_shares_[index] = variances / std::max(variances.sum(), std::numeric_limits<double>::min());
-        bits_[index] = kMinGateHeadroomBits;
+        bits_[index] = graph.nodes[index].function ? kMinSplineHeadroomBits : kMinGateHeadroomBits;
       }
     }
   }
@@ -60,6 +61,13 @@ class HeadroomFitter {
     const double offset = node.kind == NodeKind::kRescale ? 0.5 : 0;
     for (; bits_[index] < kMaxHeadroomBits; ++bits_[index]) {
       const double half_ring = std::exp2(bits_[index] - 1);
+      if (node.function) {
+        const double magnitude = input.maxima.max(-input.minima).maxCoeff() + node.function->get_table_end();
+        if (kBoundMargin * magnitude <= half_ring * ranges_[index][0]) {
+          return false;
+        }
+        continue;
+      }
       const ChannelVector required =
           kBoundMargin *
           (node.has_narrow_input
@@ -69,7 +77,8 @@ class HeadroomFitter {
         return false;
       }
       const ChannelVector widened = (required > ranges_[index]).select(kBoundMargin * required, ranges_[index]);
-      if ((widened < node.upper_limit).all() && compute_variance_growth(index, widened) <= max_variance_growth_) {
+      if (!node.has_uniform_range && (widened < node.upper_limit).all() &&
+          compute_variance_growth(index, widened) <= max_variance_growth_) {
         for (const NodeIndex member : groups_[index]) {
           ranges_[member] = widened;
         }

@@ -18,6 +18,9 @@ constexpr double kMinDeviationFraction = 0.1;
 constexpr double kMinMagnitudeFraction = 0.1;
 // Low enough that a Sigmoid is proportional to the exponential of its logit.
 constexpr double kEmptyMapPeak = 1e-3;
+// Each of a mask's thousands of uncertain cells can miss the tolerance, which takes 6 deviations instead of a
+// score's 4.4.
+constexpr double kMaskErrorWeight = 1.4;
 
 bool has_one_position(const GraphNode& node) { return node.get_position_count() == 1; }
 
@@ -67,7 +70,8 @@ std::vector<std::optional<NodeIndex>> add_unpooled_nodes(Graph& graph) {
     const auto has_size = [&](NodeIndex input) {
       return graph.nodes[input].shape.height == size.height && graph.nodes[input].shape.width == size.width;
     };
-    if (node.kind != NodeKind::kRelu && node.window == ring::Window{} && std::ranges::all_of(inputs, has_size)) {
+    if ((node.is_linear() || node.is_pool() || node.kind == NodeKind::kConcatenation) &&
+        node.window == ring::Window{} && std::ranges::all_of(inputs, has_size)) {
       GraphNode map = node;
       map.name += "/map";
       map.inputs = std::move(inputs);
@@ -128,6 +132,9 @@ MapValues center_channels(const GraphNode& node, std::span<const double> values)
 
 // For each channel, the standard deviation to which kHeatMapTolerance applies.
 ChannelVector compute_map_deviations(const GraphNode& node, const GraphOutput& map, std::span<const double> values) {
+  if (map.is_mask) {
+    return ChannelVector::Ones(node.shape.channel_count);
+  }
   const MapValues centered = center_channels(node, values);
   const double magnitude =
       std::max(std::sqrt(Eigen::ArrayXd::Map(values.data(), centered.size()).square().mean()), get_map_floor(map));
@@ -158,27 +165,77 @@ struct ReceptiveField {
   Eigen::Array2d first_pixel{0, 0};
   Eigen::Array2d last_pixel{0, 0};
   Eigen::Array2d step{1, 1};  // To the node's next position.
+  // Whether all positions read the same pixels, as a channel's scale in squeeze-and-excitation does.
+  bool is_global = false;
 };
 
-ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, ring::WindowAxis ring::Window::*member) {
+ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, uint32_t ring::Shape::*side) {
   const auto merge_ranges = [](const Eigen::Array2d& left, const Eigen::Array2d& right) {
     return Eigen::Array2d(std::min(left[0], right[0]), std::max(left[1], right[1]));
   };
+  const bool is_row = side == &ring::Shape::height;
   std::vector<ReceptiveField> fields(1);
   for (const GraphNode& node : std::span(graph.nodes).subspan(1, target)) {
     ReceptiveField field = fields[node.inputs[0]];
     for (const NodeIndex input : node.inputs) {
-      field = {merge_ranges(field.first_pixel, fields[input].first_pixel),
-               merge_ranges(field.last_pixel, fields[input].last_pixel), merge_ranges(field.step, fields[input].step)};
+      if (const ReceptiveField& other = fields[input]; field.is_global) {
+        field = other;
+      } else if (!other.is_global) {
+        field = {merge_ranges(field.first_pixel, other.first_pixel), merge_ranges(field.last_pixel, other.last_pixel),
+                 merge_ranges(field.step, other.step)};
+      }
     }
-    const ring::WindowAxis& axis = node.window.*member;
+    const ring::WindowAxis& axis = is_row ? node.window.rows : node.window.columns;
+    const AxisMap& map = is_row ? node.row_map : node.column_map;
     const std::optional<double> offset = axis.size > 1 ? node.sample_offset : std::nullopt;
-    field.first_pixel += field.step * (offset.value_or(0) - axis.pad_begin);
-    field.last_pixel += field.step * (offset.value_or(axis.dilation * (axis.size - 1)) - axis.pad_begin);
-    field.step *= axis.stride;
+    field.first_pixel += field.step * (map.offset + offset.value_or(0) - axis.pad_begin);
+    field.last_pixel += field.step * (map.offset + offset.value_or(axis.dilation * (axis.size - 1)) - axis.pad_begin);
+    field.step *= axis.stride * map.step;
+    field.is_global = field.is_global || node.shape.*side == 1;
     fields.push_back(field);
   }
   return fields.back();
+}
+
+bool has_input_resolution(const Graph& graph, const GraphOutput& map) {
+  const ring::Shape& shape = graph.nodes[map.node].shape;
+  return shape.height == graph.nodes[0].shape.height && shape.width == graph.nodes[0].shape.width;
+}
+
+// Maps of probabilities are masks if the graph has no scores, if it upsamples them to the input's resolution, or if
+// they have too many cells for heat maps. The client then computes an activation that the graph omits.
+Status select_masks(Graph& graph, std::span<const model::OutputActivation> declared) {
+  const size_t score_output_count = graph.get_score_outputs().size();
+  size_t element_count = 0;
+  for (const GraphOutput& output : graph.outputs) {
+    element_count += graph.nodes[output.node].shape.get_element_count();
+  }
+  const bool has_upsampling = std::ranges::any_of(
+      graph.nodes, [](const GraphNode& node) { return node.row_map.step > 0 && node.row_map.step < 1; });
+  const auto maps = std::span(graph.outputs).subspan(score_output_count);
+  for (size_t index = score_output_count; GraphOutput & map : maps) {
+    const bool needs_mask =
+        score_output_count == 0 || (element_count > model::kMaxOutputElementCount && has_input_resolution(graph, map));
+    if (!map.activation && (declared.size() == graph.outputs.size() || (needs_mask && declared.size() == 1))) {
+      const model::OutputActivation activation = declared[index % declared.size()];
+      map.activation = activation == model::OutputActivation::kNone ? std::nullopt : std::optional(activation);
+    }
+    ++index;
+    if (map.activation == model::OutputActivation::kSoftmax && graph.nodes[map.node].shape.channel_count == 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "output '{}' has one channel, whose softmax is always 1; give it a sigmoid", map.name);
+    }
+    if (needs_mask && !map.activation) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "output '{}' is a mask, and ends without a Softmax or Sigmoid. Give --output-activation sigmoid or softmax "
+          "for it, after those of any scores",
+          map.name);
+    }
+    map.is_mask = needs_mask || (map.activation && has_input_resolution(graph, map) && has_upsampling);
+  }
+  std::stable_partition(maps.begin(), maps.end(), [](const GraphOutput& map) { return !map.is_mask; });
+  return {};
 }
 
 }  // namespace
@@ -187,7 +244,8 @@ double get_map_floor(const GraphOutput& map) {
   return map.is_precise_when_empty ? 0 : kMinMagnitudeFraction * map.typical_magnitude;
 }
 
-Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance) {
+Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance,
+                         std::span<const model::OutputActivation> declared_activations) {
   // Beside other scores, --heat-maps asks for a flattened image as a map.
   if (!is_enabled ||
       std::ranges::all_of(graph.outputs, [&](const GraphOutput& output) { return graph.is_map(output); })) {
@@ -196,14 +254,14 @@ Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance) 
   std::stable_partition(graph.outputs.begin(), graph.outputs.end(),
                         [&](const GraphOutput& output) { return !graph.is_map(output); });
   const size_t score_output_count = graph.get_score_outputs().size();
-  if (score_output_count < graph.outputs.size() && (score_output_count == 0 || !is_enabled)) {
+  TWINFER_RETURN_IF_ERROR(select_masks(graph, declared_activations));
+  if (score_output_count < graph.outputs.size() && score_output_count > 0 && !is_enabled) {
     const GraphOutput& map = graph.outputs[score_output_count];
     const ring::Shape& shape = graph.nodes[map.node].shape;
-    return make_error(ErrorCode::kInvalidArgument, "output '{}' is a {}x{} image{}", map.name, shape.height,
-                      shape.width,
-                      score_output_count == 0
-                          ? ", but at least one output must have one value per class"
-                          : "; give --heat-maps to send it to hospitals as a heat map, or remove it from the graph");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "output '{}' is a {}x{} image; give --heat-maps to send it to hospitals as a {}, or remove it from the graph",
+        map.name, shape.height, shape.width, map.is_mask ? "mask" : "heat map");
   }
   if (is_enabled && score_output_count == graph.outputs.size()) {
     add_class_activation_maps(graph);
@@ -215,7 +273,7 @@ Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance) 
     }
   }
   for (GraphOutput& map : std::span(graph.outputs).subspan(score_output_count)) {
-    map.relative_error_weight = score_tolerance / kHeatMapTolerance;
+    map.relative_error_weight = map.is_mask ? kMaskErrorWeight : score_tolerance / kHeatMapTolerance;
   }
   return {};
 }
@@ -224,7 +282,7 @@ std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput
                                            std::span<const std::string> labels) {
   const size_t channel_count = graph.nodes[map.node].shape.channel_count;
   const bool is_only_map = graph.outputs.size() == graph.get_score_outputs().size() + 1;
-  if (map.first_label_index || (is_only_map && channel_count == labels.size())) {
+  if (map.first_label_index || (is_only_map && !map.is_mask && channel_count == labels.size())) {
     const auto selected = labels.subspan(map.first_label_index.value_or(0), channel_count);
     return {selected.begin(), selected.end()};
   }
@@ -232,31 +290,38 @@ std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput
   for (size_t channel = 0; channel_count > 1 && channel < channel_count; ++channel) {
     names[channel] += fmt::format("_{}", channel);
   }
+  if (map.is_mask && map.activation == model::OutputActivation::kSoftmax) {
+    names[0] = is_only_map ? "background" : names[0];
+  }
   return names;
 }
 
 Result<imaging::ImageRegion> find_map_region(const Graph& graph, const GraphOutput& map) {
-  const auto find_range = [&](ring::WindowAxis ring::Window::*member,
-                              uint32_t ring::Shape::*side) -> Result<imaging::AxisRange> {
+  const auto find_range = [&](uint32_t ring::Shape::*side) -> Result<imaging::AxisRange> {
     const uint32_t cell_count = graph.nodes[map.node].shape.*side;
     if (cell_count == 1) {
       return imaging::AxisRange();
     }
-    const ReceptiveField field = find_receptive_field(graph, map.node, member);
+    const ReceptiveField field = find_receptive_field(graph, map.node, side);
+    // A decoder's branches have many offsets, and its training has aligned their sum with the image.
+    if (map.is_mask && has_input_resolution(graph, map) && field.step.minCoeff() > 0) {
+      return imaging::AxisRange();
+    }
     const double step = field.step[0];
-    if (field.step[1] != step || field.first_pixel[1] - field.last_pixel[0] > 2 * step) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "heat map '{}' has no position on the image: its cells combine branches that differ in scale, or "
-          "that lie more than two cells apart. Output the map of one branch, or omit --heat-maps",
-          map.name);
+    if (field.is_global || step <= 0 || std::abs(field.step[1] - step) > 1e-9 * step ||
+        field.first_pixel[1] - field.last_pixel[0] > 2 * step) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "heat map '{}' has no position on the image: its cells combine branches that differ in scale "
+                        "or direction, or "
+                        "that lie more than two cells apart. Output the map of one branch, or omit --heat-maps",
+                        map.name);
     }
     const double center = (field.first_pixel[0] + field.last_pixel[1]) / 2;
     const double pixel_count = graph.nodes[0].shape.*side;
     return imaging::AxisRange{(center + 0.5 - step / 2) / pixel_count, cell_count * step / pixel_count};
   };
-  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange rows, find_range(&ring::Window::rows, &ring::Shape::height));
-  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange columns, find_range(&ring::Window::columns, &ring::Shape::width));
+  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange rows, find_range(&ring::Shape::height));
+  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange columns, find_range(&ring::Shape::width));
   return imaging::ImageRegion{rows, columns};
 }
 
@@ -313,6 +378,9 @@ double compute_min_correlation(const Graph& graph, std::span<const model::HeatMa
   for (const GraphOutput& output : std::span(graph.outputs).subspan(graph.get_score_outputs().size())) {
     const MapValues channels = center_channels(graph.nodes[output.node], expected_values);
     expected_values = expected_values.subspan(channels.size());
+    if (output.is_mask) {
+      break;
+    }
     for (const auto& expected : channels.colwise()) {
       Eigen::ArrayXd actual = Eigen::ArrayXd::Map((map++)->values.data(), expected.size());
       actual -= actual.mean();

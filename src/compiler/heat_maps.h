@@ -14,8 +14,10 @@ inline constexpr double kHeatMapTolerance = 0.15;
 // Moves the map outputs of an imported graph behind the others. With `is_enabled`, a graph without any gets the class
 // activation maps (Zhou et al., "Learning Deep Features for Discriminative Localization", CVPR 2016) of each output
 // that is a linear function of global average pools. They include the bias, so a map's mean is its logit. It is negated
-// if the score falls with the logit. Fails unless the graph then has maps exactly if `is_enabled`.
-Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance);
+// if the score falls with the logit. A graph with scores must then have maps exactly if `is_enabled`. Masks come last.
+// `declared_activations` are those of CompileOptions.
+Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance,
+                         std::span<const model::OutputActivation> declared_activations);
 
 // See model::OutputDescription::map_floors.
 double get_map_floor(const GraphOutput& map);

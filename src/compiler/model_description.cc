@@ -3,6 +3,8 @@
 
 #include <cmath>
 
+#include "model/masks.h"
+
 namespace twinfer::compiler {
 namespace {
 
@@ -80,7 +82,8 @@ Result<model::OutputActivation> select_activation(const Graph& graph, size_t out
                                                   std::span<const model::OutputActivation> declared) {
   const std::span<const GraphOutput> outputs = graph.get_score_outputs();
   const GraphOutput& output = outputs[output_index];
-  const bool is_per_output = declared.size() == outputs.size();
+  const bool is_per_output = declared.size() == outputs.size() ||
+                             (declared.size() == graph.outputs.size() && !graph.outputs.back().first_label_index);
   if (declared.size() > 1 && !is_per_output) {
     return make_error(ErrorCode::kInvalidArgument, "--output-activation has {} values, but the model has {} outputs",
                       declared.size(), outputs.size());
@@ -139,6 +142,25 @@ Status check_probability_thresholds(const Graph& graph, const model::Manifest& m
   return {};
 }
 
+// Keeps the default names if `labels` is empty.
+Status rename_masks(model::Manifest& manifest, std::span<const std::string> labels) {
+  size_t mask_count = 0;
+  for (model::OutputDescription& output : manifest.outputs) {
+    for (size_t channel = 0; output.is_mask && channel < output.map_labels.size(); ++channel, ++mask_count) {
+      output.map_labels[channel] = mask_count < labels.size() ? labels[mask_count] : output.map_labels[channel];
+    }
+  }
+  if (mask_count > model::kMaxMaskCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the model has {} masks, above the limit of {}", mask_count,
+                      model::kMaxMaskCount);
+  }
+  if (!labels.empty() && labels.size() != mask_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} labels were given, but the model has {} masks", labels.size(),
+                      mask_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status validate_options(const CompileOptions& options) {
@@ -183,13 +205,22 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
   }
   const auto maps = std::span(graph.outputs).subspan(manifest.outputs.size());
   size_t element_count = class_count;
+  size_t mask_element_count = 0;
   for (const GraphOutput& map : maps) {
-    element_count += graph.nodes[map.node].shape.get_element_count();
+    (map.is_mask ? mask_element_count : element_count) += graph.nodes[map.node].shape.get_element_count();
   }
   if (element_count > model::kMaxOutputElementCount) {
     return make_error(ErrorCode::kInvalidArgument, "the outputs{} have {} elements, above the limit of {}",
                       maps.empty() ? "" : " and heat maps", element_count, model::kMaxOutputElementCount);
   }
+  if (mask_element_count > model::kMaxMaskElementCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the masks have {} cells, above the limit of {}; output fewer or smaller ones",
+                      mask_element_count, model::kMaxMaskElementCount);
+  }
+  // Without scores, the labels name the channels of the masks.
+  const std::vector<std::string> mask_labels =
+      class_count == 0 ? std::exchange(manifest.labels, {}) : std::vector<std::string>();
   for (size_t index = 0; options.labels.empty() && index < class_count; ++index) {
     manifest.labels.push_back(fmt::format("class_{}", index));
   }
@@ -205,7 +236,9 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
                                 .activation = map.activation.value_or(model::OutputActivation::kNone),
                                 .map_labels = select_map_labels(graph, map, manifest.labels),
                                 .map_region = region});
+    manifest.outputs.back().is_mask = map.is_mask;
   }
+  TWINFER_RETURN_IF_ERROR(rename_masks(manifest, mask_labels));
   TWINFER_RETURN_IF_ERROR(model::validate_result_description(manifest));
   TWINFER_RETURN_IF_ERROR(check_probability_thresholds(graph, manifest));
   return manifest;

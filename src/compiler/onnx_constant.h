@@ -24,6 +24,7 @@ struct ConstantValue {
 };
 
 inline constexpr int64_t kMaxElementCount = int64_t{1} << 28;
+inline constexpr int kMaxOnnxNodeCount = 1 << 16;
 inline constexpr size_t kMaxRank = 8;
 
 template <typename... Arguments>

@@ -8,19 +8,31 @@
 
 namespace twinfer::compiler {
 
-// Classifies the computed tensors by the operator types alone.
+// Classifies the computed tensors by the operator types alone. The client computes a Softmax or Sigmoid only if it can
+// also compute everything after it. Otherwise the servers do.
 class TensorClassifier {
  public:
-  void add_input(const std::string& name) { is_score_by_name_[name] = false; }
-  void add_node(const onnx::NodeProto& proto);
+  explicit TensorClassifier(const onnx::GraphProto& graph);
 
-  // The inputs of `proto` that depend on the image's values.
+  // Whether `name` depends on the image's values.
+  bool is_computed(const std::string& name) const { return tensors_.contains(name); }
+  // Whether `name` is computed from the results of activations, without a layer and without other computed tensors.
+  bool is_probability(const std::string& name) const { return is_computed(name) && tensors_.at(name).is_probability; }
+  // Whether the servers compute `name`.
+  bool is_shared(const std::string& name) const { return is_computed(name) && tensors_.at(name).logit_names.empty(); }
   size_t count_computed_inputs(const onnx::NodeProto& proto) const;
-  // Whether one of them does not come from a Softmax or Sigmoid.
   bool has_shared_input(const onnx::NodeProto& proto) const;
 
  private:
-  std::map<std::string, bool> is_score_by_name_;
+  struct Tensor {
+    bool is_probability = false;
+    std::set<std::string> logit_names;  // The inputs of the client's activations that it depends on.
+  };
+
+  void add_node(const onnx::NodeProto& proto);
+
+  std::map<std::string, Tensor> tensors_;
+  std::set<std::string> inner_logit_names_;  // The inputs of the servers' activations.
 };
 
 // Traces which constants the secret layers use, and which the client's arithmetic uses.

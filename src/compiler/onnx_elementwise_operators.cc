@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "compiler/function_decomposition.h"
+#include "compiler/onnx_functions.h"
 #include "compiler/onnx_operators.h"
 
 namespace twinfer::compiler {
@@ -25,19 +27,59 @@ Result<ConstantOperand> read_operands(const OnnxNode& node, Graph& graph, size_t
   return ConstantOperand{tensor, std::move(values)};
 }
 
+// The view of an element-wise result, whose node is not yet set, and that node's shape.
+Result<std::pair<TensorValue, ring::Shape>> broadcast_views(const Graph& graph, const TensorValue& left,
+                                                            const TensorValue& right) {
+  if (left.dimensions == right.dimensions && left.order == right.order) {
+    return std::pair(left, graph.nodes[left.node].shape);
+  }
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(left));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> right_groups, group_axes(right));
+  const size_t rank = std::max(groups.size(), right_groups.size());
+  groups.insert(groups.begin(), rank - groups.size(), Axes());
+  right_groups.insert(right_groups.begin(), rank - right_groups.size(), Axes());
+  bool is_aligned = true;
+  for (size_t index = 0; index < rank; ++index) {
+    groups[index] = groups[index].empty() ? right_groups[index] : groups[index];
+    is_aligned = is_aligned && (right_groups[index].empty() || right_groups[index] == groups[index]);
+  }
+  const TensorValue result = create_view(0, groups);
+  const auto is_repeated = [&](const Axis& axis) {
+    return std::ranges::count(result.order, axis.kind, &Axis::kind) > 1;
+  };
+  if (!is_aligned || std::ranges::any_of(result.order, is_repeated)) {
+    return make_model_error("computed operands must have one shape and layout, or broadcast, but are [{}] and [{}]",
+                            fmt::join(left.dimensions, ", "), fmt::join(right.dimensions, ", "));
+  }
+  const ring::Shape& first = graph.nodes[left.node].shape;
+  const ring::Shape& second = graph.nodes[right.node].shape;
+  return std::pair(result, ring::Shape{std::max(first.height, second.height), std::max(first.width, second.width),
+                                       std::max(first.channel_count, second.channel_count)});
+}
+
 // The sum of all inputs, with those after the first multiplied by `sign`.
 Result<Value> add_tensors(const OnnxNode& node, Graph& graph, float sign) {
   TWINFER_ASSIGN_OR_RETURN(TensorValue sum, node.get_tensor(0));
   for (size_t index = 1; index < node.inputs.size(); ++index) {
     TWINFER_ASSIGN_OR_RETURN(const TensorValue term, node.get_tensor(index));
-    if (term.dimensions != sum.dimensions || term.order != sum.order) {
-      return make_model_error("computed operands must have one shape and layout, but are [{}] and [{}]",
-                              fmt::join(sum.dimensions, ", "), fmt::join(term.dimensions, ", "));
-    }
-    const NodeIndex right = sign == 1 ? term.node : graph.add_affine_map(node.name + "/negate", term.node, sign, 0);
-    sum.node = graph.add_sum(node.name, sum.node, right);
+    TWINFER_ASSIGN_OR_RETURN(const auto result, broadcast_views(graph, sum, term));
+    TWINFER_ASSIGN_OR_RETURN(const NodeIndex left, broadcast_node(node, graph, sum.node, result.second));
+    TWINFER_ASSIGN_OR_RETURN(const NodeIndex right, broadcast_node(node, graph, term.node, result.second));
+    sum = result.first.replace_node(graph.add_sum(
+        node.name, left, sign == 1 ? right : graph.add_affine_map(node.name + "/negate", right, sign, 0)));
   }
   return Value(sum);
+}
+
+Result<Value> multiply_tensors(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(TensorValue larger, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(TensorValue smaller, node.get_tensor(1));
+  TWINFER_ASSIGN_OR_RETURN(const auto result, broadcast_views(graph, larger, smaller));
+  if (graph.nodes[larger.node].shape.get_element_count() < graph.nodes[smaller.node].shape.get_element_count()) {
+    std::swap(larger, smaller);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const NodeIndex input, broadcast_node(node, graph, larger.node, result.second));
+  return Value(result.first.replace_node(graph.add_product(node.name, input, smaller.node)));
 }
 
 // input 0 + kSign * input 1.
@@ -64,13 +106,25 @@ Result<Value> scale_tensor(const OnnxNode& node, Graph& graph, const TensorValue
 
 Result<Value> import_product(const OnnxNode& node, Graph& graph) {
   if (!node.is_constant(0) && !node.is_constant(1)) {
-    return make_tensor_product_error();
+    return multiply_tensors(node, graph);
   }
   TWINFER_ASSIGN_OR_RETURN(const ConstantOperand operands, read_operands(node, graph, node.is_constant(0) ? 0 : 1));
   return scale_tensor(node, graph, operands.tensor, operands.constant);
 }
 
+Result<Value> import_power(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(const double exponent, node.get_scalar(1, 0));
+  if (exponent != 2 || node.get_dimensions(1)->size() > input.dimensions.size()) {
+    return make_model_error("the exponent of a computed tensor is {:g}, but must be the scalar 2", exponent);
+  }
+  return Value(input.replace_node(graph.add_product(node.name, input.node, input.node)));
+}
+
 Result<Value> import_quotient(const OnnxNode& node, Graph& graph) {
+  if (!node.is_constant(1)) {
+    return make_model_error("the divisor must be a constant, or the norm of the dividend's channels");
+  }
   TWINFER_ASSIGN_OR_RETURN(const ConstantOperand operands, read_operands(node, graph, 1));
   return scale_tensor(node, graph, operands.tensor, operands.constant.cwiseInverse());
 }
@@ -100,6 +154,14 @@ Result<Value> import_batch_normalization(const OnnxNode& node, Graph& graph) {
       scale.array() / (variance.array() + static_cast<float>(node.get_float("epsilon", 1e-5))).sqrt();
   return Value(
       input.replace_node(graph.add_affine_map(node.name, input.node, factors, bias - mean.cwiseProduct(factors))));
+}
+
+Result<Value> import_hard_sigmoid(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  const NodeIndex shifted =
+      graph.add_affine_map(node.name + "/shift", input.node, static_cast<float>(node.get_float("alpha", 0.2)),
+                           static_cast<float>(node.get_float("beta", 0.5)));
+  return Value(input.replace_node(graph.add_relu(node.name, shifted, 1)));
 }
 
 // minimum + clamp(x - minimum, 0, maximum - minimum), or its mirror image if the maximum is nearer to zero.
@@ -178,22 +240,26 @@ Result<Value> import_parametric_relu(const OnnxNode& node, Graph& graph) {
   return add_leaky_relu(node, graph, operands.tensor, operands.constant);
 }
 
-// For an operator that only a constant may have as its input, such as the parametrisation of a learned temperature.
-Result<Value> map_constant(const OnnxNode& node, double (*function)(double)) {
-  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* input, node.get_constant(0));
-  ConstantValue result = *input;
-  std::ranges::transform(result.elements, result.elements.begin(),
-                         [&](double element) { return convert_element(function(element), result.element_type); });
-  return Value(std::move(result));
-}
-
-Result<Value> import_softplus(const OnnxNode& node, Graph& /*graph*/) {
-  return map_constant(node, [](double value) { return std::max(value, 0.0) + std::log1p(std::exp(-std::abs(value))); });
-}
-
-Result<Value> import_sigmoid(const OnnxNode& node, Graph& /*graph*/) {
+// An operator of list_table_operators(). It may also apply to a constant, such as a learned temperature.
+Result<Value> import_function(const OnnxNode& node, Graph& graph) {
+  const ScalarFunction function = *find_unary_function(node);
   if (node.is_constant(0)) {
-    return map_constant(node, [](double element) { return 1 / (1 + std::exp(-element)); });
+    ConstantValue result = **node.get_constant(0);
+    std::ranges::transform(result.elements, result.elements.begin(),
+                           [&](double element) { return convert_element(function(element), result.element_type); });
+    return Value(std::move(result));
+  }
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  const std::optional<NodeIndex> result = add_scalar_function(graph, node.name, input.node, function);
+  if (!result) {
+    return make_model_error("with its attributes, the activation is not linear for large inputs");
+  }
+  return Value(input.replace_node(*result));
+}
+
+Result<Value> import_sigmoid(const OnnxNode& node, Graph& graph) {
+  if (node.is_constant(0) || node.is_on_shares) {
+    return import_function(node, graph);
   }
   TWINFER_ASSIGN_OR_RETURN(TensorValue input, node.get_tensor(0));
   input.activation = model::OutputActivation::kSigmoid;
@@ -214,37 +280,49 @@ Result<Value> import_softmax(const OnnxNode& node, Graph& graph) {
     return make_model_error("axis {} of [{}] must hold all classes of one scan", axis,
                             fmt::join(input.dimensions, ", "));
   }
+  if (node.is_on_shares) {
+    TWINFER_ASSIGN_OR_RETURN(input.node, add_softmax(node, graph, input.node, node.proto.op_type() == "LogSoftmax"));
+    return Value(input);
+  }
   input.activation = model::OutputActivation::kSoftmax;
   return Value(input);
 }
 
 Result<Value> import_log_softmax(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const Value probabilities, import_softmax(node, graph));
+  if (node.is_on_shares) {
+    return probabilities;
+  }
   return apply_scalar_operation(node, graph, ScalarOperation::kLogarithm, std::array{&probabilities});
 }
 
 }  // namespace
 
 OperatorImporters list_elementwise_importers() {
-  return {
+  OperatorImporters importers = {
       {"Add", import_sum<1>},
       {"BatchNormalization", import_batch_normalization},
       {"Clip", import_clip},
       {"Div", import_quotient},
+      {"HardSigmoid", import_hard_sigmoid},
       {"LeakyRelu", import_leaky_relu},
       {"LogSoftmax", import_log_softmax},
       {"Max", import_limit<true>},
       {"Min", import_limit<false>},
       {"Mul", import_product},
       {"Neg", import_negation},
+      {"Pow", import_power},
       {"PRelu", import_parametric_relu},
       {"Relu", import_clip},
       {"Sigmoid", import_sigmoid},
       {"Softmax", import_softmax},
-      {"Softplus", import_softplus},
       {"Sub", import_sum<-1>},
       {"Sum", import_sum<1>},
   };
+  for (const std::string& type : list_table_operators()) {
+    importers.emplace(type, import_function);
+  }
+  return importers;
 }
 
 }  // namespace twinfer::compiler

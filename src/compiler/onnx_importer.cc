@@ -6,9 +6,13 @@
 #include <set>
 
 #include "base/file.h"
+#include "compiler/function_decomposition.h"
 #include "compiler/onnx_dataflow.h"
+#include "compiler/onnx_functions.h"
+#include "compiler/onnx_inlining.h"
 #include "compiler/onnx_input.h"
 #include "compiler/onnx_masks.h"
+#include "compiler/onnx_normalization_patterns.h"
 #include "compiler/onnx_operators.h"
 #include "compiler/score_analysis.h"
 #include "compiler/transposition.h"
@@ -19,7 +23,6 @@ namespace {
 constexpr int64_t kMinOpset = 7;
 // A later opset may change an operator. Compare their schemas before raising this.
 constexpr int64_t kMaxOpset = 29;
-constexpr int kMaxOnnxNodeCount = 1 << 16;
 // A flattened image becomes scores through a square matrix.
 constexpr size_t kMaxZoneScoreCount = 1024;
 constexpr size_t kMaxListedProblemCount = 200;
@@ -77,8 +80,10 @@ bool accepts_nan(const OnnxNode& node, int input_index) {
 
 class Importer {
  public:
-  Importer(int64_t opset, std::filesystem::path model_directory, InputSize input_size)
-      : opset_(opset), model_directory_(std::move(model_directory)), input_size_(input_size) {
+  Importer(const onnx::GraphProto& proto, int64_t opset, std::filesystem::path model_directory, InputSize input_size)
+      : opset_(opset), model_directory_(std::move(model_directory)), input_size_(input_size), classifier_(proto) {
+    importers_.merge(list_normalization_importers());
+    importers_.merge(list_resampling_importers());
     importers_.merge(list_quantization_importers());
     importers_.merge(list_selection_importers());
     importers_.merge(list_shape_importers());
@@ -92,7 +97,6 @@ class Importer {
     for (const auto& input : proto.input()) {
       if (!initializers_.contains(input.name())) {
         TWINFER_ASSIGN_OR_RETURN(values_[input.name()], import_input(input, input_size_, graph_));
-        classifier_.add_input(input.name());
       }
     }
     TWINFER_RETURN_IF_ERROR(import_nodes(proto));
@@ -112,6 +116,14 @@ class Importer {
 
  private:
   Status import_nodes(const onnx::GraphProto& proto) {
+    for (const auto& node : proto.node()) {
+      if (node.op_type() != "ReduceMean" && node.op_type() != "ReduceSum") {
+        unreduced_names_.insert(node.input().begin(), node.input().end());
+      }
+    }
+    for (const auto& output : proto.output()) {
+      unreduced_names_.insert(output.name());
+    }
     std::vector<std::string> problems;
     for (int index = 0; index < proto.node_size(); ++index) {
       const auto& node = proto.node(index);
@@ -120,7 +132,6 @@ class Importer {
         problems.push_back(fmt::format("  {} ({}): {}", name, node.op_type(), status.get_error().message));
         failed_names_.insert(node.output().begin(), node.output().end());
       }
-      classifier_.add_node(node);
     }
     if (problems.empty()) {
       return {};
@@ -128,7 +139,9 @@ class Importer {
     std::vector<std::string> operators;
     std::vector<std::string> scalar_operators;
     for (const auto& [name, importer] : importers_) {
-      operators.push_back(name);
+      if (name != kDivisionByNormType) {
+        operators.push_back(name);
+      }
     }
     for (const auto& [name, operation] : get_scalar_operations()) {
       scalar_operators.push_back(name);
@@ -140,10 +153,18 @@ class Importer {
         fmt::join(scalar_operators, ", "));
   }
 
-  // Decodes an initializer at its first use.
+  // Decodes an initializer, or imports a deferred node, at its first use.
   Result<const Value*> find_value(const std::string& name) {
     if (const auto value = values_.find(name); value != values_.end()) {
       return &value->second;
+    }
+    if (const auto deferred = deferred_nodes_.extract(name)) {
+      const auto& [proto, node_name] = deferred.mapped();
+      if (const Status status = import_deferred_node(*proto, node_name); !status.is_ok()) {
+        failed_names_.insert(name);
+        return add_context(status.get_error(), fmt::format("{} ({})", node_name, proto->op_type()));
+      }
+      return find_value(name);
     }
     const auto initializer = initializers_.find(name);
     if (initializer == initializers_.end()) {
@@ -171,23 +192,102 @@ class Importer {
     if (!is_default_domain(proto.domain()) || (!is_scalar && !importers_.contains(type))) {
       return make_unsupported_operator_error(type);
     }
-    const bool has_shared_input = classifier_.has_shared_input(proto);
-    if (has_shared_input && !importers_.contains(type)) {
-      return make_model_error("the operator is supported only on constants, and after the final Softmax or Sigmoid");
-    }
     if (proto.output().empty()) {
       return make_model_error("the node has no output");
     }
+    const auto has_failed = [&](const std::string& input) { return !input.empty() && failed_names_.contains(input); };
+    if (element_budget_ < 0 || std::ranges::any_of(proto.input(), has_failed)) {
+      // The cause is already reported, but these are problems of their own.
+      failed_names_.insert(proto.output().begin(), proto.output().end());
+      return type == "MatMul" && classifier_.count_computed_inputs(proto) > 1 ? make_attention_error()
+             : FunctionTracker::can_defer(type)                               ? Status()
+                                                                              : check_shared_inputs(proto);
+    }
+    if (track_function(proto, name)) {
+      deferred_nodes_[proto.output(0)] = {&proto, name};
+      return {};
+    }
+    return apply_importer(proto, name);
+  }
+
+  bool is_defined(const std::string& name) const { return values_.contains(name) || deferred_nodes_.contains(name); }
+
+  // Returns whether the node is deferred. See FunctionTracker.
+  bool track_function(const onnx::NodeProto& proto, const std::string& name) {
+    if (!classifier_.is_shared(proto.output(0)) || is_defined(proto.output(0))) {
+      return false;
+    }
     OnnxNode node{proto, name, opset_, model_directory_};
-    for (const auto& input_name : proto.input()) {
-      if (element_budget_ < 0 || (!input_name.empty() && failed_names_.contains(input_name))) {
-        // The cause is already reported, but a product is a problem of its own.
-        failed_names_.insert(proto.output().begin(), proto.output().end());
-        const bool is_product = type == "Mul" || type == "Div" || type == "MatMul";
-        return is_product && has_shared_input && classifier_.count_computed_inputs(proto) > 1
-                   ? make_tensor_product_error()
-                   : Status();
+    size_t constant_rank = 0;
+    size_t tensor_rank = 0;
+    for (const std::string& input_name : proto.input()) {
+      node.inputs.push_back(nullptr);
+      if (classifier_.is_shared(input_name) && is_defined(input_name)) {
+        const FunctionTracker::Expression* deferred = function_tracker_.find_deferred(input_name);
+        const auto* tensor =
+            std::get_if<TensorValue>(&values_.at(deferred != nullptr ? deferred->argument : input_name));
+        if (tensor == nullptr || tensor->activation || tensor->is_integer) {
+          return false;
+        }
+        tensor_rank = tensor->dimensions.size();
+      } else if (!input_name.empty()) {
+        const Value* value = find_scalar(input_name);
+        if (value == nullptr) {
+          return false;
+        }
+        constant_rank = std::max(constant_rank, std::get<ConstantValue>(*value).dimensions.size());
+        node.inputs.back() = value;
       }
+    }
+    return constant_rank <= tensor_rank && function_tracker_.add_node(node);
+  }
+
+  // A constant with one element that is a number, or null. Leaves any error to the node's importer.
+  const Value* find_scalar(const std::string& name) {
+    if (const auto initializer = initializers_.find(name);
+        initializer != initializers_.end() && !values_.contains(name)) {
+      const auto& dimensions = initializer->second->dims();
+      if (std::ranges::count(dimensions, 1) < dimensions.size() || !find_value(name).is_ok()) {
+        return nullptr;
+      }
+    }
+    const auto value = values_.find(name);
+    const auto* constant = value == values_.end() ? nullptr : std::get_if<ConstantValue>(&value->second);
+    return constant != nullptr && constant->elements.size() == 1 && !nan_names_.contains(name) ? &value->second
+                                                                                               : nullptr;
+  }
+
+  // As one function if a table can hold it, and otherwise by its own importer.
+  Status import_deferred_node(const onnx::NodeProto& proto, const std::string& name) {
+    const FunctionTracker::Expression& expression = *function_tracker_.find_deferred(proto.output(0));
+    const auto& argument = std::get<TensorValue>(values_.at(expression.argument));
+    const size_t first_new_node = graph_.nodes.size();
+    const std::optional<NodeIndex> result = add_scalar_function(graph_, name, argument.node, expression.function);
+    if (!result) {
+      return apply_importer(proto, name);
+    }
+    return account_result(proto, *store_value(proto.output(0), argument.replace_node(*result)),
+                          std::span(graph_.nodes).subspan(first_new_node));
+  }
+
+  Status check_shared_inputs(const onnx::NodeProto& proto) const {
+    if (!classifier_.has_shared_input(proto) || importers_.contains(proto.op_type())) {
+      return {};
+    }
+    return make_model_error("the operator is supported only on constants, and after the final Softmax or Sigmoid{}",
+                            FunctionTracker::can_defer(proto.op_type())
+                                ? ", or within a continuous activation that is linear for large inputs"
+                                : "");
+  }
+
+  Status apply_importer(const onnx::NodeProto& proto, const std::string& name) {
+    const std::string& type = proto.op_type();
+    const bool is_scalar = get_scalar_operations().contains(type);
+    TWINFER_RETURN_IF_ERROR(check_shared_inputs(proto));
+    OnnxNode node{proto, name, opset_, model_directory_};
+    node.is_on_shares = classifier_.is_shared(proto.output(0));
+    node.is_only_reduced = !unreduced_names_.contains(proto.output(0));
+    for (const auto& input_name : proto.input()) {
       node.inputs.push_back(nullptr);
       if (!input_name.empty()) {
         TWINFER_ASSIGN_OR_RETURN(node.inputs.back(), find_value(input_name));
@@ -206,7 +306,7 @@ class Importer {
     const int output_count = node.proto.op_type() == "Split" ? node.proto.output_size() : 1;
     for (; node.output_index < output_count; ++node.output_index) {
       const std::string& name = node.proto.output(node.output_index);
-      if (values_.contains(name)) {
+      if (is_defined(name)) {
         return make_model_error("its output '{}' is already defined", name);
       }
       node.max_element_count = element_budget_;
@@ -268,7 +368,8 @@ class Importer {
       }
     }
     for (const GraphNode& node : new_nodes) {
-      element_budget_ -= node.weights.size() + node.bias.size();
+      element_budget_ -= node.weights.size() + node.bias.size() + std::ssize(node.row_map.samples) +
+                         std::ssize(node.column_map.samples) + (node.function ? ActivationFunction::kSegmentCount : 0);
       is_finite = is_finite && node.weights.allFinite() && node.bias.allFinite();
       TWINFER_RETURN_IF_ERROR(model::validate_shape(node.shape));
     }
@@ -279,6 +380,9 @@ class Importer {
   }
 
   Status import_output(const std::string& name) {
+    if (deferred_nodes_.contains(name)) {
+      TWINFER_RETURN_IF_ERROR(find_value(name));
+    }
     const auto value = values_.find(name);
     const auto* tensor = value == values_.end() ? nullptr : std::get_if<TensorValue>(&value->second);
     if (tensor == nullptr) {
@@ -304,6 +408,9 @@ class Importer {
     if (same_node != graph_.outputs.end() && !same_node->activation) {
       graph_.outputs.erase(same_node);
     }
+    if (!output.activation && !graph_.is_map(output) && classifier_.is_probability(name)) {
+      output.activation = model::OutputActivation::kNone;  // The servers have applied it.
+    }
     graph_.outputs.push_back(std::move(output));
     return {};
   }
@@ -319,6 +426,10 @@ class Importer {
   std::set<std::string> failed_names_;
   std::set<std::string> nan_names_;  // Of the constants that contain NaN.
   TensorClassifier classifier_;
+  FunctionTracker function_tracker_;
+  // By their output, with their names.
+  std::map<std::string, std::pair<const onnx::NodeProto*, std::string>> deferred_nodes_;
+  std::set<std::string> unreduced_names_;  // The outputs, and the inputs of nodes other than a mean or a sum.
   ConstantTracer tracer_;
   int64_t element_budget_ = kFreeElementCount;
 };
@@ -350,9 +461,11 @@ Result<Graph> import_onnx_file(const std::filesystem::path& path, InputSize inpu
   if (version < kMinOpset || version > kMaxOpset) {
     return make_model_error("the model uses opset {}; export it with opset {} to {}", version, kMinOpset, kMaxOpset);
   }
+  TWINFER_RETURN_IF_ERROR(inline_local_functions(proto));
   TWINFER_RETURN_IF_ERROR(validate_sizes(proto.graph()));
+  replace_normalization_patterns(*proto.mutable_graph());
   replace_masked_assignments(*proto.mutable_graph());
-  return Importer(version, path.parent_path(), input_size).import_graph(proto.graph());
+  return Importer(proto.graph(), version, path.parent_path(), input_size).import_graph(proto.graph());
 }
 
 }  // namespace twinfer::compiler

@@ -72,6 +72,15 @@ Result<Dimensions> OnnxNode::get_list(size_t index, std::string_view attribute_n
   return values;
 }
 
+Result<Dimensions> OnnxNode::get_reduced_axes() const {
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, get_dimensions(0));
+  TWINFER_ASSIGN_OR_RETURN(Dimensions axes, get_list(1, "axes"));
+  if (axes.empty() && get_integer("noop_with_empty_axes", 0) == 0) {
+    axes = create_sequence(0, std::ssize(dimensions));
+  }
+  return normalize_axes(axes, dimensions.size());
+}
+
 Status OnnxNode::check_result_size(const Dimensions& dimensions) const {
   TWINFER_ASSIGN_OR_RETURN(const int64_t element_count, count_elements(dimensions));
   if (element_count > max_element_count) {
@@ -108,15 +117,13 @@ Dimensions OnnxNode::get_integers(std::string_view attribute_name, const Dimensi
 
 Error make_inner_activation_error() {
   return make_model_error(
-      "an input comes from a Softmax or Sigmoid, which is supported only as the last operation before an output, apart "
-      "from element-wise arithmetic. The client computes it, and would learn the logits and any later weights; inside "
-      "the network, use Relu, Clip or LeakyRelu");
+      "an input comes from a final Softmax or Sigmoid, which the client computes. Only element-wise arithmetic on its "
+      "scores may follow");
 }
 
-Error make_tensor_product_error() {
+Error make_attention_error() {
   return make_model_error(
-      "a product of two computed tensors, as in attention, SiLU or squeeze-and-excitation, is not supported; use an "
-      "architecture without it");
+      "a matrix product of two computed tensors, as in attention, is not supported; use a convolutional network");
 }
 
 Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t channel_count) {
@@ -140,6 +147,12 @@ Status check_offset(std::string_view name, double offset) {
     return make_model_error("{} is {:g}, expected a magnitude of at most {}", name, offset, kMaxOffset);
   }
   return {};
+}
+
+Dimensions create_sequence(int64_t start, int64_t count, int64_t step) {
+  Dimensions indices(count);
+  std::ranges::generate(indices, [&] { return std::exchange(start, start + step); });
+  return indices;
 }
 
 int64_t convert_to_index(double value) { return static_cast<int64_t>(std::clamp(value, -0x1p40, 0x1p40)); }

@@ -18,6 +18,8 @@ struct OnnxNode {
   int64_t max_element_count = 0;
   std::vector<const Value*> inputs;  // Null for an omitted input.
   int output_index = 0;              // The output to compute. Only a Split has several.
+  bool is_on_shares = false;         // Whether the servers compute the output. See TensorClassifier.
+  bool is_only_reduced = false;      // Whether only a ReduceMean or a ReduceSum reads the output.
 
   bool has_input(size_t index) const { return index < inputs.size() && inputs[index] != nullptr; }
   bool is_constant(size_t index) const {
@@ -35,6 +37,8 @@ struct OnnxNode {
   Result<double> get_scalar(size_t index, double default_value) const;
   // A short list that later opsets pass as input `index`, and earlier ones as an attribute. Empty if it is omitted.
   Result<Dimensions> get_list(size_t index, std::string_view attribute_name = {}, size_t max_size = 2 * kMaxRank) const;
+  // The normalized axes of a reduction of input 0.
+  Result<Dimensions> get_reduced_axes() const;
   Status check_result_size(const Dimensions& dimensions) const;
 
   const onnx::AttributeProto* find_attribute(std::string_view attribute_name) const;
@@ -45,13 +49,15 @@ struct OnnxNode {
 };
 
 Error make_inner_activation_error();
-Error make_tensor_product_error();
+Error make_attention_error();
 
 // One row with a value per channel, from a scalar or a vector. Zeros if the input is omitted.
 Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t channel_count);
 
 // Fails if subtracting `offset` from an activation and adding it again would lose the activation in float32.
 Status check_offset(std::string_view name, double offset);
+
+Dimensions create_sequence(int64_t start, int64_t count, int64_t step = 1);
 
 // Saturates at +-2^40, which keeps the sums and products of indices within 64 bits.
 int64_t convert_to_index(double value);

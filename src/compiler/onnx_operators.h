@@ -16,12 +16,28 @@ using OperatorImporters = std::map<std::string, OperatorImporter>;
 inline bool is_default_domain(const std::string& domain) { return domain.empty() || domain == "ai.onnx"; }
 
 OperatorImporters list_elementwise_importers();
+OperatorImporters list_normalization_importers();
 OperatorImporters list_quantization_importers();
+OperatorImporters list_resampling_importers();
 OperatorImporters list_selection_importers();
 OperatorImporters list_shape_importers();
 OperatorImporters list_window_importers();
 
-// Broadcasts `value` with `other_dimensions`. A computed tensor can grow only along its channels.
+// Output i along `axis`, which holds the rows or the columns, is the input at `offset + i * stride`. A fractional
+// offset interpolates linearly.
+Result<TensorValue> sample_axis(const OnnxNode& node, Graph& graph, const TensorValue& tensor, size_t axis,
+                                double offset, int64_t stride, int64_t count);
+// Applies each of `maps` along its axis, which holds the rows or the columns.
+Result<TensorValue> resample_axes(const OnnxNode& node, Graph& graph, const TensorValue& tensor,
+                                  const std::map<size_t, AxisMap>& maps);
+
+// Repeats the channels, rows and columns of which `input` has one and `shape` several.
+Result<NodeIndex> broadcast_node(const OnnxNode& node, Graph& graph, NodeIndex input, const ring::Shape& shape);
+
+// The softmax of the channels, or its logarithm, on shares.
+Result<NodeIndex> add_softmax(const OnnxNode& node, Graph& graph, NodeIndex input, bool is_logarithm);
+
+// Broadcasts `value` with `other_dimensions`.
 Result<Value> expand_value(const OnnxNode& node, Graph& graph, Value value, const Dimensions& other_dimensions);
 
 // The operators that import_scalar_operator() handles, unless needs_shares().

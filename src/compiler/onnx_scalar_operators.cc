@@ -100,9 +100,7 @@ Result<std::vector<ScoreFunction>> read_functions(const Value& operand, const Te
   const auto& tensor = std::get<TensorValue>(operand);
   if (tensor.node != scores.node || tensor.activation != scores.activation || tensor.dimensions != scores.dimensions ||
       tensor.order != scores.order) {
-    return make_model_error(
-        "it combines the scores of different logits, such as those of an ensemble. The client would receive each of "
-        "them, which the graph withholds; combine the logits before the Softmax or Sigmoid");
+    return make_model_error("it combines the scores of one activation in different orders or selections");
   }
   return tensor.list_score_functions(shape.channel_count);
 }

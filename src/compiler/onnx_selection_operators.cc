@@ -1,20 +1,13 @@
-// Operators that select, repeat or resample the elements along an axis.
+// Operators that select or repeat the elements along an axis.
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
 #include <numeric>
 
 #include "compiler/onnx_operators.h"
 
 namespace twinfer::compiler {
 namespace {
-
-Dimensions create_sequence(int64_t start, int64_t count, int64_t step = 1) {
-  Dimensions indices(count);
-  std::ranges::generate(indices, [&] { return std::exchange(start, start + step); });
-  return indices;
-}
 
 Result<Value> select_from_constant(const OnnxNode& node, const ConstantValue& data, size_t axis,
                                    const Dimensions& indices) {
@@ -65,42 +58,6 @@ Result<TensorValue> select_channels(const OnnxNode& node, Graph& graph, TensorVa
   return tensor;
 }
 
-// Output i along `axis`, which holds the rows or the columns, is the input at `offset + i * stride`. A fractional
-// offset interpolates linearly.
-Result<TensorValue> sample_axis(const OnnxNode& node, Graph& graph, const TensorValue& tensor, size_t axis,
-                                double offset, int64_t stride, int64_t count) {
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(tensor));
-  const bool is_row = contains_axis(groups[axis], AxisKind::kRow);
-  if (groups[axis].size() != 1 || !(is_row || contains_axis(groups[axis], AxisKind::kColumn)) || stride < 1) {
-    return make_model_error(
-        "axis {} of [{}] must hold only the channels, or only the rows or the columns in ascending order", axis,
-        fmt::join(tensor.dimensions, ", "));
-  }
-  GraphNode result{node.name, NodeKind::kConvolution, {tensor.node}, graph.nodes[tensor.node].shape};
-  const auto first_tap = static_cast<uint32_t>(offset);
-  const auto fraction = static_cast<float>(offset - first_tap);
-  if (fraction > 0 && tensor.activation) {
-    return make_model_error(
-        "it interpolates the result of a Softmax or Sigmoid, which only the client computes; resize before the "
-        "activation, or with mode 'nearest'");
-  }
-  result.sample_offset = offset;
-  ring::WindowAxis& window = is_row ? result.window.rows : result.window.columns;
-  window.stride = stride;
-  window.size = fraction > 0 ? first_tap + 2 : std::min(first_tap + 1, 2U);
-  window.dilation = fraction > 0 ? 1 : std::max(first_tap, 1U);
-  (is_row ? result.shape.height : result.shape.width) = count;
-  result.group_count = result.shape.channel_count;
-  result.bias = Matrix::Zero(1, result.group_count);
-  result.weights = Matrix::Zero(window.size, result.group_count);
-  result.weights.row(window.size - 1).setConstant(fraction > 0 ? fraction : 1);
-  if (fraction > 0) {
-    result.weights.row(first_tap).setConstant(1 - fraction);
-  }
-  groups[axis][0].size = count;
-  return tensor.replace_view(create_view(graph.add_node(std::move(result)), groups));
-}
-
 Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const TensorValue& tensor, size_t axis,
                                        const Dimensions& indices) {
   if (indices == create_sequence(0, tensor.dimensions[axis])) {
@@ -116,9 +73,12 @@ Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const
     return result.replace_view(create_view(result.node, groups));
   }
   const int64_t stride = indices.size() > 1 ? indices[1] - indices[0] : 1;
-  const bool is_regular = indices == create_sequence(indices[0], std::ssize(indices), stride);
-  return sample_axis(node, graph, tensor, axis, static_cast<double>(indices[0]), is_regular ? stride : 0,
-                     std::ssize(indices));
+  const auto offset = static_cast<double>(indices[0]);
+  if (stride > 0 && indices == create_sequence(indices[0], std::ssize(indices), stride)) {
+    return sample_axis(node, graph, tensor, axis, offset, stride, std::ssize(indices));
+  }
+  const double step = static_cast<double>(indices.back() - indices[0]) / static_cast<double>(indices.size() - 1);
+  return resample_axes(node, graph, tensor, {{axis, create_selection_map(indices, offset, step)}});
 }
 
 // Requires that `axis` and `indices` are within the dimensions of `value`.
@@ -237,68 +197,6 @@ Result<Value> import_expand(const OnnxNode& node, Graph& graph) {
   return expand_value(node, graph, *node.inputs[0], dimensions);
 }
 
-// The factor by which a Resize shrinks each axis.
-Result<std::vector<double>> read_resize_factors(const OnnxNode& node, const Dimensions& dimensions) {
-  TWINFER_ASSIGN_OR_RETURN(
-      const Dimensions axes,
-      normalize_axes(node.get_integers("axes", create_sequence(0, std::ssize(dimensions))), dimensions.size()));
-  const bool has_sizes = node.is_constant(3) && !(*node.get_constant(3))->elements.empty();
-  const size_t scales_index = node.opset < 11 ? 1 : 2;
-  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(has_sizes ? 3 : scales_index));
-  if (constant->elements.size() != axes.size()) {
-    return make_model_error("scales or sizes has {} values, expected {}", constant->elements.size(), axes.size());
-  }
-  std::vector<double> factors(dimensions.size(), 1);
-  for (size_t index = 0; index < axes.size(); ++index) {
-    factors[axes[index]] = (has_sizes ? static_cast<double>(dimensions[axes[index]]) : 1) / constant->elements[index];
-  }
-  return factors;
-}
-
-// The input coordinate of a Resize's first output, if the others follow at the distance `factor`.
-std::optional<double> find_resize_offset(const OnnxNode& node, double factor) {
-  const std::string mode = node.get_string("mode", "nearest");
-  const std::string coordinates = node.get_string("coordinate_transformation_mode", "half_pixel");
-  if (factor == 1 && !coordinates.starts_with("tf_")) {
-    return 0;
-  }
-  const bool is_centered = coordinates == "half_pixel" || coordinates == "pytorch_half_pixel";
-  if (node.opset < 11 || node.get_integer("antialias", 0) != 0 || (!is_centered && coordinates != "asymmetric") ||
-      node.get_string("keep_aspect_ratio_policy", "stretch") != "stretch") {
-    return std::nullopt;
-  }
-  const double offset = is_centered ? (factor - 1) / 2 : 0;
-  if (mode == "nearest") {
-    return node.get_string("nearest_mode", "floor").ends_with("floor") ? std::floor(offset) : std::ceil(offset);
-  }
-  return mode == "linear" ? std::optional(offset) : std::nullopt;
-}
-
-// A Resize is a convolution if every output has the same weights. With a power of two, its coordinates are also exact
-// in float32, so that all runtimes agree.
-Result<Value> import_resize(const OnnxNode& node, Graph& graph) {
-  TWINFER_ASSIGN_OR_RETURN(TensorValue tensor, node.get_view(0));
-  TWINFER_ASSIGN_OR_RETURN(const auto factors, read_resize_factors(node, tensor.dimensions));
-  for (size_t axis = 0; axis < factors.size(); ++axis) {
-    const int64_t size = tensor.dimensions[axis];
-    const double factor = factors[axis];
-    const int64_t stride = factor >= 1 ? convert_to_index(factor) : 1;
-    const std::optional<double> offset = find_resize_offset(node, factor);
-    if (!offset || factor != static_cast<double>(std::bit_floor(static_cast<uint64_t>(stride))) || size % stride != 0 ||
-        (stride > 1 && (stride == size || tensor.is_integer))) {
-      return make_model_error(
-          "it resizes axis {} from {} to {:g} elements, but may only keep a size, or divide it by a power of two with "
-          "linear or nearest sampling. For a dynamic input, give the resized size as --input-size; for a fixed one, "
-          "remove the node. Then declare the resize with --resize-filter",
-          axis, size, static_cast<double>(size) / factor);
-    }
-    if (stride > 1) {
-      TWINFER_ASSIGN_OR_RETURN(tensor, sample_axis(node, graph, tensor, axis, *offset, stride, size / stride));
-    }
-  }
-  return Value(std::move(tensor));
-}
-
 }  // namespace
 
 Result<Value> expand_value(const OnnxNode& node, Graph& graph, Value value, const Dimensions& other_dimensions) {
@@ -312,8 +210,8 @@ Result<Value> expand_value(const OnnxNode& node, Graph& graph, Value value, cons
 
 OperatorImporters list_selection_importers() {
   return {
-      {"Expand", import_expand}, {"Gather", import_gather}, {"GatherND", import_gather}, {"Resize", import_resize},
-      {"Slice", import_slice},   {"Split", import_split},   {"Tile", import_tile},       {"Upsample", import_resize},
+      {"Expand", import_expand}, {"Gather", import_gather}, {"GatherND", import_gather},
+      {"Slice", import_slice},   {"Split", import_split},   {"Tile", import_tile},
   };
 }
 

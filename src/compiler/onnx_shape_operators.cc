@@ -171,6 +171,25 @@ Result<Value> concatenate_tensors(const OnnxNode& node, Graph& graph, size_t axi
   return Value(result.replace_view(create_view(graph.add_concatenation(node.name, std::move(inputs)), result_groups)));
 }
 
+// Equal tensors with a dimension of 1 at `axis`, as in torch.stack, unless that dimension can be their one channel.
+std::optional<TensorValue> stack_tensors(const OnnxNode& node, const Graph& graph, size_t axis) {
+  const Result<TensorValue> first = node.get_tensor(0);
+  if (!node.is_only_reduced || !first.is_ok() || first->dimensions[axis] != 1 ||
+      graph.nodes[first->node].shape.channel_count == 1) {
+    return std::nullopt;
+  }
+  TensorValue stack = *first;
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    const Result<TensorValue> input = node.get_tensor(index);
+    if (!input.is_ok() || input->dimensions != first->dimensions || input->order != first->order) {
+      return std::nullopt;
+    }
+    stack.stacked_nodes.push_back(input->node);
+  }
+  stack.stack_axis = axis;
+  return stack;
+}
+
 Result<Value> import_concatenation(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(Dimensions dimensions, node.get_dimensions(0));
   TWINFER_ASSIGN_OR_RETURN(const size_t axis, normalize_axis(node.get_integer("axis", 1), dimensions.size()));
@@ -186,7 +205,8 @@ Result<Value> import_concatenation(const OnnxNode& node, Graph& graph) {
   dimensions[axis] = total_size;
   if (!node.is_constant(0)) {
     TWINFER_RETURN_IF_ERROR(count_elements(dimensions));
-    return concatenate_tensors(node, graph, axis, total_size);
+    const std::optional<TensorValue> stack = stack_tensors(node, graph, axis);
+    return stack ? Value(*stack) : concatenate_tensors(node, graph, axis, total_size);
   }
   TWINFER_RETURN_IF_ERROR(node.check_result_size(dimensions));
   ConstantValue result{dimensions, {}, (*node.get_constant(0))->element_type};

@@ -31,6 +31,10 @@ struct TensorValue {
   std::vector<model::ScoreFunction> score_functions;
   // Arithmetic on such a tensor would truncate or wrap, so it may only be rearranged and converted.
   bool is_integer = false;
+  // If not empty, the tensor stacks these nodes along the dimension `stack_axis`, and the other members describe the
+  // first. Only a mean or a sum reads such a tensor.
+  std::vector<NodeIndex> stacked_nodes;
+  size_t stack_axis = 0;
 
   int64_t get_batch_size() const;
   TensorValue replace_node(NodeIndex new_node) const { return {new_node, dimensions, order}; }

@@ -156,10 +156,75 @@ Result<Value> import_convolution(const OnnxNode& node, Graph& graph) {
   return add_image_node(graph, std::move(result), input);
 }
 
+// The input of the convolution that equals a transposed one: with zeros between its elements, and padded or cropped.
+Result<AxisMap> create_zero_insertion(const OnnxNode& node, const ring::WindowAxis& window, size_t axis,
+                                      int64_t input_size) {
+  TWINFER_ASSIGN_OR_RETURN(const auto strides, read_window_attribute(node, "strides", {1, 1}, 2, 1));
+  TWINFER_ASSIGN_OR_RETURN(const auto pads, read_window_attribute(node, "pads", {0, 0, 0, 0}, 4, 0));
+  TWINFER_ASSIGN_OR_RETURN(const auto extra_sizes, read_window_attribute(node, "output_padding", {0, 0}, 2, 0));
+  const int64_t stride = strides[axis];
+  const int64_t reach = (int64_t{window.size} - 1) * window.dilation;
+  const int64_t output_size = (input_size - 1) * stride + reach + 1 + extra_sizes[axis] - pads[axis] - pads[axis + 2];
+  if (output_size < 1 || output_size + reach > model::kMaxSideLength) {
+    return make_model_error("the output would have a side of {}, expected 1 to {}", output_size,
+                            model::kMaxSideLength - reach);
+  }
+  Dimensions indices = create_sequence(pads[axis] - reach, output_size + reach);
+  for (int64_t& index : indices) {
+    index = index >= 0 && index % stride == 0 && index / stride < input_size ? index / stride : AxisMap::kZeroIndex;
+  }
+  const double step = 1 / static_cast<double>(stride);
+  return create_selection_map(indices, static_cast<double>(pads[axis] - reach) * step, step);
+}
+
+Result<Value> import_transposed_convolution(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_image(0, graph));
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* weights, node.get_constant(1));
+  const Dimensions& dimensions = weights->dimensions;
+  const ring::Shape shape = graph.nodes[input.node].shape;
+  const int64_t group_count = node.get_integer("group", 1);
+  if (dimensions.size() != 4 || weights->elements.empty() || dimensions[0] != shape.channel_count || group_count < 1 ||
+      dimensions[0] % group_count != 0 ||
+      node.get_integers("kernel_shape", {dimensions[2], dimensions[3]}) != Dimensions{dimensions[2], dimensions[3]}) {
+    return make_model_error("the weights [{}] do not match kernel_shape, group={} and {} input channels",
+                            fmt::join(dimensions, ", "), group_count, shape.channel_count);
+  }
+  if (node.find_attribute("output_shape") != nullptr || node.get_string("auto_pad", "NOTSET") != "NOTSET") {
+    return make_model_error("runtimes disagree on output_shape and auto_pad; export explicit pads and output_padding");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto dilations, read_window_attribute(node, "dilations", {1, 1}, 2, 1));
+  const ring::Window window{{static_cast<uint32_t>(dimensions[2]), 1, static_cast<uint32_t>(dilations[0])},
+                            {static_cast<uint32_t>(dimensions[3]), 1, static_cast<uint32_t>(dilations[1])}};
+  TWINFER_ASSIGN_OR_RETURN(AxisMap rows, create_zero_insertion(node, window.rows, 0, shape.height));
+  TWINFER_ASSIGN_OR_RETURN(AxisMap columns, create_zero_insertion(node, window.columns, 1, shape.width));
+  const NodeIndex spread = graph.add_resampling(node.name + "/spread", input.node, std::move(rows), std::move(columns));
+  GraphNode result{node.name, NodeKind::kConvolution, {spread}, graph.nodes[spread].shape, window};
+  result.shape.height -= (window.rows.size - 1) * window.rows.dilation;
+  result.shape.width -= (window.columns.size - 1) * window.columns.dilation;
+  TWINFER_RETURN_IF_ERROR(count_elements({result.get_position_count(), dimensions[1], group_count}));
+  TWINFER_RETURN_IF_ERROR(count_elements({result.get_position_count(), dimensions[2], dimensions[3], dimensions[0]}));
+  result.shape.channel_count = dimensions[1] * group_count;
+  result.group_count = group_count;
+  TWINFER_ASSIGN_OR_RETURN(result.bias, read_channel_values(node, 2, result.shape.channel_count));
+  const int64_t group_size = dimensions[0] / group_count;
+  const int64_t tap_count = result.get_tap_count();
+  result.weights.resize(tap_count * group_size, result.shape.channel_count);
+  for (int64_t index = 0; index < std::ssize(weights->elements); ++index) {
+    const int64_t channel = index / tap_count / dimensions[1];
+    result.weights((tap_count - 1 - index % tap_count) * group_size + channel % group_size,
+                   channel / group_size * dimensions[1] + index / tap_count % dimensions[1]) =
+        static_cast<float>(weights->elements[index]);
+  }
+  return add_image_node(graph, std::move(result), input);
+}
+
 // Gemm, and MatMul, which is Gemm with default attributes. The product is over the channels at each position, or over
 // all elements of a scan.
 Result<Value> import_matrix_product(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  if (node.has_input(1) && !node.is_constant(1)) {
+    return make_attention_error();
+  }
   TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(1));
   TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
   if (groups.empty() || constant->dimensions.size() != 2 || constant->elements.empty() ||
@@ -245,21 +310,57 @@ Result<Value> import_global_pool(const OnnxNode& node, Graph& graph) {
 
 template <NodeKind kKind>
 Result<Value> import_reduction(const OnnxNode& node, Graph& graph) {
-  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
-  TWINFER_ASSIGN_OR_RETURN(Dimensions axes, node.get_list(1, "axes"));
-  if (axes.empty() && node.get_integer("noop_with_empty_axes", 0) == 0) {
-    axes.resize(input.dimensions.size());
-    std::iota(axes.begin(), axes.end(), 0);
+  TWINFER_ASSIGN_OR_RETURN(TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions axes, node.get_reduced_axes());
+  if (!input.stacked_nodes.empty()) {
+    if (std::ranges::count(axes, static_cast<int64_t>(input.stack_axis)) == 0) {
+      return make_model_error("the tensors that are stacked along axis {} must be reduced along it", input.stack_axis);
+    }
+    NodeIndex sum = input.node;
+    for (const NodeIndex member : std::span(input.stacked_nodes).subspan(1)) {
+      sum = graph.add_sum(node.name, sum, member);
+    }
+    input =
+        input.replace_node(graph.add_affine_map(node.name, sum, 1 / static_cast<float>(input.stacked_nodes.size()), 0));
   }
-  TWINFER_ASSIGN_OR_RETURN(axes, normalize_axes(axes, input.dimensions.size()));
   return reduce_dimensions(node, graph, kKind, input, axes, node.get_integer("keepdims", 1) != 0);
 }
 
 Result<Value> import_sum_reduction(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const Value value, import_reduction<NodeKind::kAveragePool>(node, graph));
   const auto& mean = std::get<TensorValue>(value);
-  const int64_t term_count = *count_elements(*node.get_dimensions(0)) / *count_elements(mean.dimensions);
+  const int64_t term_count = *count_elements(*node.get_dimensions(0)) / *count_elements(mean.dimensions) *
+                             std::max<int64_t>(std::ssize(node.get_tensor(0)->stacked_nodes), 1);
   return Value(mean.replace_node(graph.add_affine_map(node.name, mean.node, static_cast<float>(term_count), 0)));
+}
+
+// Pads with copies of the input's own rows and columns.
+Result<Value> pad_with_input(const OnnxNode& node, Graph& graph, const TensorValue& input, const std::string& mode,
+                             const Dimensions& axes, const Dimensions& pads) {
+  if (mode != "reflect" && mode != "edge" && mode != "wrap") {
+    return make_model_error("mode '{}' is unknown", mode);
+  }
+  std::map<size_t, AxisMap> maps;
+  for (size_t index = 0; index < axes.size(); ++index) {
+    const int64_t size = input.dimensions[axes[index]];
+    const auto [min_pad, max_pad] = std::minmax(pads[index], pads[index + axes.size()]);
+    const int64_t limit = mode == "edge" ? kMaxWindowValue : size - (mode == "reflect" ? 1 : 0);
+    if (min_pad < 0 || max_pad > limit) {
+      return make_model_error("pads is [{}], but mode '{}' can pad axis {} only by 0 to {}", fmt::join(pads, ", "),
+                              mode, axes[index], limit);
+    }
+    if (max_pad > 0) {
+      Dimensions indices = create_sequence(-pads[index], size + min_pad + max_pad);
+      for (int64_t& source : indices) {
+        source = mode == "edge"   ? std::clamp<int64_t>(source, 0, size - 1)
+                 : mode == "wrap" ? (source + size) % size
+                                  : size - 1 - std::abs(size - 1 - std::abs(source));
+      }
+      maps[axes[index]] = create_selection_map(indices, static_cast<double>(-pads[index]), 1);
+    }
+  }
+  TWINFER_ASSIGN_OR_RETURN(TensorValue result, resample_axes(node, graph, input, maps));
+  return Value(std::move(result));
 }
 
 Result<Value> import_pad(const OnnxNode& node, Graph& graph) {
@@ -274,8 +375,11 @@ Result<Value> import_pad(const OnnxNode& node, Graph& graph) {
     std::iota(axes.begin(), axes.end(), 0);
   }
   TWINFER_ASSIGN_OR_RETURN(axes, normalize_axes(axes, groups.size()));
-  if (node.get_string("mode", "constant") != "constant" || pads.size() != 2 * axes.size()) {
-    return make_model_error("mode must be 'constant', with two pads per axis");
+  if (pads.size() != 2 * axes.size()) {
+    return make_model_error("pads has {} values, expected two for each of {} axes", pads.size(), axes.size());
+  }
+  if (const std::string mode = node.get_string("mode", "constant"); mode != "constant") {
+    return pad_with_input(node, graph, input, mode, axes, pads);
   }
   // A side of length 1 has no axis in the view, so a channels-first image identifies it by its position.
   if (node.get_image(0, graph).is_ok()) {
@@ -313,6 +417,7 @@ OperatorImporters list_window_importers() {
   return {
       {"AveragePool", import_pool<NodeKind::kAveragePool>},
       {"Conv", import_convolution},
+      {"ConvTranspose", import_transposed_convolution},
       {"Gemm", import_matrix_product},
       {"GlobalAveragePool", import_global_pool<NodeKind::kAveragePool>},
       {"GlobalMaxPool", import_global_pool<NodeKind::kMaxPool>},

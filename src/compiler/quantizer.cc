@@ -4,13 +4,17 @@
 
 #include "compiler/headroom.h"
 #include "compiler/rewrites.h"
-#include "model/bounds.h"
+#include "compiler/weightless_lowering.h"
 
 namespace twinfer::compiler {
 namespace {
 
 using Eigen::Index;
 using model::TensorIndex;
+
+// The results of a Requantize fit a signed word of 32 bits, and the proved interval of an output may grow by one bit.
+constexpr int kMaxResidualResultBits = 31;
+constexpr int kTruncatedOutputBits = 29;
 
 // weights + residuals / 2^residual_bits approximates a convolution's weights at its accumulator's scale.
 struct SplitWeights {
@@ -24,13 +28,15 @@ struct SplitWeights {
 class Quantizer {
  public:
   Quantizer(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
-            const std::vector<Precision>& precisions)
+            const std::vector<Precision>& precisions, int max_ring_bits)
       : graph_(graph),
         ranges_(ranges),
         sensitivity_(sensitivity),
         precisions_(precisions),
+        max_ring_bits_(max_ring_bits),
         roots_(find_roots(graph)),
-        channel_sources_(find_channel_sources(graph)) {
+        channel_sources_(find_channel_sources(graph)),
+        builder_(max_ring_bits > kNarrowRingBits ? 64 : 32) {
     result_.tensors.resize(graph.nodes.size());
     result_.excess_bits.resize(graph.nodes.size());
   }
@@ -38,25 +44,38 @@ class Quantizer {
   Result<QuantizedGraph> quantize() && {
     add_node(0, create_input(precisions_[0].activation_bits), {});
     for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
-      TWINFER_RETURN_IF_ERROR(update_bounds());
-      result_.tensors[index] = lower_node(index);
+      TWINFER_RETURN_IF_ERROR(builder_.update_bounds());
+      TWINFER_ASSIGN_OR_RETURN(result_.tensors[index], lower_node(index));
     }
-    for (const GraphOutput& output : graph_.outputs) {
-      result_.program.outputs.push_back({result_.tensors[output.node]});
-      result_.output_scales.push_back(get_accumulator_scales(output.node)[0]);
-    }
-    TWINFER_RETURN_IF_ERROR(update_bounds());
+    TWINFER_RETURN_IF_ERROR(builder_.update_bounds());
     measure_rings();
+    for (const GraphOutput& output : graph_.outputs) {
+      TWINFER_RETURN_IF_ERROR(add_output(output.node));
+    }
+    result_.program = std::move(builder_.get_program());
+    result_.parameters = std::move(builder_.get_parameters());
     return std::move(result_);
   }
 
  private:
   TensorIndex add_node(NodeIndex index, model::Operation operation, std::vector<TensorIndex> inputs,
                        model::NodeParameters parameters = {}) {
-    const GraphNode& node = graph_.nodes[index];
-    result_.program.nodes.push_back({shorten_name(node.name), std::move(operation), std::move(inputs), node.shape});
-    result_.parameters.push_back(std::move(parameters));
-    return result_.parameters.size() - 1;
+    return builder_.add_node(graph_.nodes[index], std::move(operation), std::move(inputs), std::move(parameters));
+  }
+
+  // Truncates a result of a wide ring to a word of 32 bits.
+  Status add_output(NodeIndex index) {
+    TensorIndex tensor = result_.tensors[index];
+    const auto ring_bits =
+        static_cast<int>(model::get_required_output_bits(model::get_hull(builder_.get_bounds(tensor))));
+    const int shift =
+        ring_bits > kNarrowRingBits && result_.excess_bits[index] == 0 ? ring_bits - kTruncatedOutputBits : 0;
+    if (shift > 0) {
+      TWINFER_ASSIGN_OR_RETURN(tensor, lower_truncation(builder_, graph_.nodes[index], tensor, shift, std::nullopt));
+    }
+    builder_.get_program().outputs.push_back({tensor});
+    result_.output_scales.push_back(std::ldexp(get_accumulator_scales(index)[0], shift));
+    return {};
   }
 
   int get_activation_bits(NodeIndex index) const {
@@ -66,6 +85,9 @@ class Quantizer {
   // Requires a node that is not linear.
   ChannelVector get_activation_scales(NodeIndex index) const {
     ChannelVector scales = ranges_[index];
+    if (const GraphNode& node = graph_.nodes[index]; node.kind == NodeKind::kProduct) {
+      scales /= 1 << precisions_[channel_sources_[node.inputs[1]][0]].activation_bits;
+    }
     for (Index channel = 0; channel < scales.size(); ++channel) {
       const NodeIndex source = channel_sources_[index][channel];
       scales[channel] /= (1 << precisions_[source].activation_bits) - (source == 0 ? 1 : 0);
@@ -87,7 +109,7 @@ class Quantizer {
     return is_last ? (1 << get_shift(root)) / 2 : 0;
   }
 
-  TensorIndex lower_node(NodeIndex index) {
+  Result<TensorIndex> lower_node(NodeIndex index) {
     const GraphNode& node = graph_.nodes[index];
     const TensorIndex input = result_.tensors[node.inputs[0]];
     switch (node.kind) {
@@ -103,23 +125,54 @@ class Quantizer {
       case NodeKind::kMaxPool:
         return add_node(index, model::MaxPool{node.window}, {input});
       case NodeKind::kAveragePool:
-        return equalize_divisors(index,
-                                 equalize_divisors(index, add_node(index, model::SumPool{node.window}, {input}),
-                                                   &ring::Shape::height, node.row_divisors),
-                                 &ring::Shape::width, node.column_divisors);
+        return lower_average_pool(builder_, node, input);
+      case NodeKind::kResampling:
+        return lower_resampling(builder_, node, input);
+      case NodeKind::kFunction:
+        return lower_function(index, input);
+      case NodeKind::kProduct:
+        return add_node(index, model::Product{}, {input, result_.tensors[node.inputs[1]]});
+      case NodeKind::kTruncation: {
+        const double ratio = get_activation_scales(index)[0] / get_activation_scales(node.inputs[0])[0];
+        return lower_truncation(builder_, node, input, static_cast<int>(std::lround(std::log2(ratio))),
+                                precisions_[index].activation_bits + precisions_[index].guard_bits);
+      }
+      case NodeKind::kCentering:
+        return lower_centering(builder_, node, input);
+      case NodeKind::kInverseDeviation:
+        return lower_inverse_deviation(builder_, node, input, get_activation_scales(node.inputs[0])[0],
+                                       ranges_[index][0], precisions_[index].activation_bits);
       case NodeKind::kInput:
       case NodeKind::kRelu:
       case NodeKind::kRescale:
         break;
     }
+    return lower_clamp(index, input);
+  }
+
+  TensorIndex lower_function(NodeIndex index, TensorIndex input) {
+    const Precision& precision = precisions_[index];
+    const SplineErrors errors = sensitivity_.compute_spline_errors(index);
+    const double gain = sensitivity_.compute_mean_squared_gradients(index).sum() + errors.get_rounding_gain();
+    const double rounding_variance = gain * std::pow(get_activation_scales(index)[0], 2) / 12;
+    model::Spline spline =
+        fit_activation_spline(*graph_.nodes[index].function, ranges_[index][0], precision.activation_bits,
+                              precision.guard_bits, errors, rounding_variance);
+    spline.shift = get_shift(index);
+    return add_node(index, std::move(spline), {input});
+  }
+
+  TensorIndex lower_clamp(NodeIndex index, TensorIndex input) {
+    const GraphNode& node = graph_.nodes[index];
     const uint32_t bits = precisions_[index].activation_bits + precisions_[index].guard_bits;
     model::Requantize requantize{.shift = static_cast<uint32_t>(get_shift(index)),
                                  .activation_bits = bits,
                                  .minimum = node.kind == NodeKind::kRescale ? -(1 << (bits - 1)) : 0,
                                  .is_clip = implements_clip(node, ranges_[index])};
     if (node.has_narrow_input && requantize.shift > 0) {
-      const uint32_t narrow_bits = model::get_narrow_activation_bits(requantize, bounds_[input]);
-      requantize.has_narrow_input = requantize.shift + narrow_bits + kMinGateHeadroomBits <= kMaxRingBits;
+      const uint32_t narrow_bits = model::get_narrow_activation_bits(requantize, builder_.get_bounds(input));
+      requantize.has_narrow_input =
+          requantize.shift + narrow_bits + kMinGateHeadroomBits <= static_cast<uint32_t>(max_ring_bits_);
       requantize.activation_bits = requantize.has_narrow_input ? narrow_bits : bits;
     }
     return add_node(index, requantize, {graph_.nodes[node.inputs[0]].is_linear() ? input : lower_sum(index)});
@@ -144,15 +197,15 @@ class Quantizer {
     const ChannelVector bias = node.bias.row(0).cast<double>().array() / scales +
                                correction_factor * split.bias_correction + get_rounding_offset(index);
     TensorIndex product = add_node(index, model::Convolution{node.window, node.group_count}, {input},
-                                   {encode_parameters(split.weights, root), encode_parameters(bias.rint(), root)});
+                                   encode_parameters(split.weights, bias.rint(), root));
     if (split.residual_bits > 0) {
-      product = add_node(index, model::WeightedSum{{1, 1}}, {product, add_residual_product(index, input, split)});
+      product = add_residual_product(index, input, product, split);
     }
     if (node.bias.rows() == 1) {
       return product;
     }
     const DoubleMatrix offsets = node.bias.cast<double>().rowwise() - node.bias.row(0).cast<double>();
-    model::NodeParameters parameters{.bias = encode_parameters((offsets.array().rowwise() / scales).rint(), root)};
+    model::NodeParameters parameters = encode_parameters({}, (offsets.array().rowwise() / scales).rint(), root);
     const TensorIndex differences = add_node(index, model::Constant{.is_per_element = true}, {}, std::move(parameters));
     return add_node(index, model::WeightedSum{{1, 1}}, {product, differences});
   }
@@ -162,7 +215,7 @@ class Quantizer {
     Eigen::Array2Xd sums = Eigen::Array2Xd::Ones(2, weights.cols());
     for (Index row = 0; row < weights.rows(); ++row) {
       for (Index channel = 0; channel < weights.cols(); ++channel) {
-        const model::Interval values = bounds_[input][get_input_channel(node, row, channel)];
+        const model::Interval values = builder_.get_bounds(input)[get_input_channel(node, row, channel)];
         const Eigen::Array3d terms = weights(row, channel) * Eigen::Array3d(values.minimum, values.maximum, 0);
         sums.col(channel) += Eigen::Array2d(terms.maxCoeff(), -terms.minCoeff());
       }
@@ -184,52 +237,34 @@ class Quantizer {
       DoubleMatrix weights = (fine_weights / factor).array().rint();
       DoubleMatrix residuals = fine_weights - weights * factor;
       // With the rounding offset, and the step that the gate's domain lacks.
-      const int sum_bits = std::ilogb(bound_product(node, input, residuals) + 2 * factor) + 1;
-      if (sum_bits <= kMaxResidualSumBits) {
+      const int sum_bits =
+          std::ilogb(bound_product(node, input, residuals) + 2 * factor * std::exp2(max_ring_bits_ - kNarrowRingBits)) +
+          1;
+      const int max_sum_bits = get_max_residual_sum_bits(max_ring_bits_);
+      if (sum_bits <= max_sum_bits) {
         return {std::move(weights), bias_correction / factor, std::move(residuals), bits, sum_bits};
       }
-      bits = std::max(0, bits - (sum_bits - kMaxResidualSumBits));
+      bits = std::max(0, bits - (sum_bits - max_sum_bits));
     }
   }
 
-  // (residuals applied to input) / 2^residual_bits, rounded.
-  TensorIndex add_residual_product(NodeIndex index, TensorIndex input, const SplitWeights& split) {
+  // `product` + (residuals applied to input) / 2^residual_bits, rounded.
+  TensorIndex add_residual_product(NodeIndex index, TensorIndex input, TensorIndex product, const SplitWeights& split) {
     const GraphNode& node = graph_.nodes[index];
-    model::NodeParameters parameters{encode_parameters(split.residuals, roots_[index]), RingArray(node.weights.cols())};
-    std::ranges::fill(parameters.bias, 1 << (split.residual_bits - 1));
-    const TensorIndex product =
+    // In a wide ring, the quotient can exceed an activation's bits. It then loses its lowest ones.
+    const int bits = std::min(split.residual_sum_bits + 1 - split.residual_bits, kMaxResidualResultBits);
+    const int shift = split.residual_sum_bits + 1 - bits;
+    model::NodeParameters parameters = encode_parameters(
+        split.residuals, DoubleMatrix::Constant(1, node.weights.cols(), 1 << (shift - 1)), roots_[index]);
+    const TensorIndex sum =
         add_node(index, model::Convolution{node.window, node.group_count}, {input}, std::move(parameters));
-    const int bits = split.residual_sum_bits + 1 - split.residual_bits;
-    return add_node(index,
-                    model::Requantize{.shift = static_cast<uint32_t>(split.residual_bits),
-                                      .activation_bits = static_cast<uint32_t>(bits),
-                                      .minimum = -(1 << (bits - 1)),
-                                      .is_unclamped = true},
-                    {product});
-  }
-
-  // Multiplies each row or column of a sum pool by (common divisor / its own divisor). The multipliers are a weighted
-  // sum of prefixes, and a prefix is a crop followed by zero padding.
-  TensorIndex equalize_divisors(NodeIndex index, TensorIndex sums, uint32_t ring::Shape::*length,
-                                const std::vector<uint32_t>& divisors) {
-    if (std::ranges::adjacent_find(divisors, std::not_equal_to()) == divisors.end()) {
-      return sums;
-    }
-    const uint64_t common_divisor = get_common_divisor(divisors, {});
-    const auto get_multiplier = [&](size_t position) {
-      return static_cast<int32_t>(common_divisor / divisors[position]);
-    };
-    model::WeightedSum result{{get_multiplier(divisors.size() - 1)}};
-    std::vector<TensorIndex> terms = {sums};
-    for (uint32_t end = 1; end < divisors.size(); ++end) {
-      if (divisors[end] != divisors[end - 1]) {
-        const TensorIndex prefix = add_node(index, model::SumPool{}, {sums});
-        result_.program.nodes[prefix].shape.*length = end;
-        terms.push_back(add_node(index, model::SumPool{}, {prefix}));
-        result.multipliers.push_back(get_multiplier(end - 1) - get_multiplier(end));
-      }
-    }
-    return add_node(index, std::move(result), std::move(terms));
+    const TensorIndex quotient = add_node(index,
+                                          model::Requantize{.shift = static_cast<uint32_t>(shift),
+                                                            .activation_bits = static_cast<uint32_t>(bits),
+                                                            .minimum = -(1 << (bits - 1)),
+                                                            .is_unclamped = true},
+                                          {sum});
+    return add_node(index, model::WeightedSum{{1, 1 << (shift - split.residual_bits)}}, {product, quotient});
   }
 
   // The sum of a node's inputs at its root's accumulator scale.
@@ -245,39 +280,36 @@ class Quantizer {
     return add_node(index, std::move(sum), std::move(inputs));
   }
 
-  // A parameter beyond 32 bits counts as an excess of its root.
-  RingArray encode_parameters(const DoubleMatrix& values, NodeIndex root) {
-    if (const double largest = values.cwiseAbs().maxCoeff(); largest > INT32_MAX) {
-      result_.excess_bits[root] = std::max(result_.excess_bits[root], std::ilogb(largest) - 30);
-      return RingArray::create_zeroed(values.size());
-    }
-    RingArray encoded(values.size());
-    std::transform(values.data(), values.data() + values.size(), encoded.begin(),
-                   [](double value) { return static_cast<uint32_t>(static_cast<int32_t>(value)); });
-    return encoded;
-  }
-
-  // Extends the bounds to all nodes of the program so far.
-  Status update_bounds() {
-    for (TensorIndex tensor = bounds_.size(); tensor < result_.parameters.size(); ++tensor) {
-      TWINFER_ASSIGN_OR_RETURN(auto bounds,
-                               model::compute_node_bounds(result_.program, tensor, result_.parameters[tensor], bounds_,
-                                                          model::InputRange::kEnforced));
-      bounds_.push_back(std::move(bounds));
-    }
-    return {};
+  // A weight beyond 32 bits, or a bias beyond the ring, counts as an excess of its root, and is encoded as 0.
+  model::NodeParameters encode_parameters(DoubleMatrix weights, DoubleMatrix bias, NodeIndex root) {
+    const auto limit_values = [&](DoubleMatrix& values, int bit_count) {
+      if (const double largest = values.lpNorm<Eigen::Infinity>(); largest >= std::exp2(bit_count - 1)) {
+        result_.excess_bits[root] = std::max(result_.excess_bits[root], std::ilogb(largest) + 2 - bit_count);
+        values.setZero();
+      }
+      return std::span<const double>(values.data(), values.size());
+    };
+    return builder_.encode_parameters(limit_values(weights, 32), limit_values(bias, max_ring_bits_));
   }
 
   void measure_rings() {
+    const model::Program& program = builder_.get_program();
     for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
-      const model::Node& node = result_.program.nodes[result_.tensors[index]];
-      int ring_bits = 0;
-      if (const auto* requantize = std::get_if<model::Requantize>(&node.operation)) {
-        ring_bits = model::get_required_input_bits(*requantize, model::get_hull(bounds_[node.inputs[0]]));
+      const model::Node& node = program.nodes[result_.tensors[index]];
+      int excess_bits = 0;
+      if (graph_.nodes[index].is_activation()) {
+        const model::Interval input = model::get_hull(builder_.get_bounds(node.inputs[0]));
+        const auto* spline = std::get_if<model::Spline>(&node.operation);
+        const uint32_t ring_bits = spline != nullptr
+                                       ? model::get_required_input_bits(*spline, input)
+                                       : model::get_required_input_bits(std::get<model::Requantize>(node.operation),
+                                                                        input, model::get_max_ring_bits(program));
+        excess_bits = static_cast<int>(ring_bits) - max_ring_bits_;
       } else if (graph_.nodes[index].is_linear() && roots_[index] == index) {
-        ring_bits = model::get_required_output_bits(model::get_hull(bounds_[result_.tensors[index]]));
+        const model::Interval output = model::get_hull(builder_.get_bounds(result_.tensors[index]));
+        excess_bits = static_cast<int>(model::get_required_output_bits(output)) - get_max_output_bits(max_ring_bits_);
       }
-      result_.excess_bits[index] = std::max(result_.excess_bits[index], ring_bits - kMaxRingBits);
+      result_.excess_bits[index] = std::max(result_.excess_bits[index], excess_bits);
     }
   }
 
@@ -285,17 +317,18 @@ class Quantizer {
   const Ranges& ranges_;
   const Sensitivity& sensitivity_;
   const std::vector<Precision>& precisions_;
+  const int max_ring_bits_;
   std::vector<NodeIndex> roots_;
   std::vector<std::vector<NodeIndex>> channel_sources_;
-  std::vector<model::ChannelBounds> bounds_;  // Indexed by tensor.
+  ProgramBuilder builder_;
   QuantizedGraph result_;
 };
 
 }  // namespace
 
 Result<QuantizedGraph> quantize_graph(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
-                                      const std::vector<Precision>& precisions) {
-  return Quantizer(graph, ranges, sensitivity, precisions).quantize();
+                                      const std::vector<Precision>& precisions, int max_ring_bits) {
+  return Quantizer(graph, ranges, sensitivity, precisions, max_ring_bits).quantize();
 }
 
 }  // namespace twinfer::compiler

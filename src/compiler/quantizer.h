@@ -12,11 +12,13 @@ struct QuantizedGraph {
   std::vector<double> output_scales;
   // Indexed by graph node.
   std::vector<model::TensorIndex> tensors;
-  // How far a root's proved ring exceeds 32 bits. The program is usable only if all are zero.
+  // How far a root's proved ring exceeds `max_ring_bits`. The program is usable only if all are
+  // zero.
   std::vector<int> excess_bits;
 };
 
+// With more than 32 `max_ring_bits`, the rings of products and of other nodes without weights may be wider still.
 Result<QuantizedGraph> quantize_graph(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
-                                      const std::vector<Precision>& precisions);
+                                      const std::vector<Precision>& precisions, int max_ring_bits = kNarrowRingBits);
 
 }  // namespace twinfer::compiler

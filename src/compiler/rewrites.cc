@@ -11,7 +11,7 @@ namespace {
 // How a node's value is used. Unused consumers do not count.
 struct Usage {
   bool needs_activation = false;  // It has several consumers, or one that is not an Add or an activation.
-  bool needs_own_scale = false;   // It is, or is added into, an output or the input of a clipped ReLU.
+  bool needs_own_scale = false;  // It is, or is added into, an output or the input of an activation with a fixed scale.
 };
 
 std::vector<Usage> compute_usages(const Graph& graph) {
@@ -26,8 +26,8 @@ std::vector<Usage> compute_usages(const Graph& graph) {
       continue;
     }
     usages[index].needs_activation |= consumer_counts[index] > 1;
-    const bool fixes_scale = node.is_clipped() || (node.kind == NodeKind::kAdd && usages[index].needs_own_scale &&
-                                                   !usages[index].needs_activation);
+    const bool fixes_scale = node.has_fixed_scale() || (node.kind == NodeKind::kAdd && usages[index].needs_own_scale &&
+                                                        !usages[index].needs_activation);
     for (const NodeIndex input : node.inputs) {
       usages[input].needs_activation |= node.kind != NodeKind::kAdd && !node.is_activation();
       usages[input].needs_own_scale |= fixes_scale;
@@ -38,7 +38,7 @@ std::vector<Usage> compute_usages(const Graph& graph) {
 
 bool is_shortcut(const Graph& graph, NodeIndex index) {
   const GraphNode& source = graph.nodes[find_scale_source(graph, index)];
-  return source.is_activation() && !source.is_clipped();
+  return source.is_activation() && !source.has_fixed_scale();
 }
 
 // A secret identity map, which converts a tensor to any scale.
@@ -74,7 +74,7 @@ Graph form_linear_trees(Graph graph) {
     const Usage& usage = usages[origin.index];
     if (node.kind == NodeKind::kAdd || node.is_activation()) {
       const bool allows_shortcut =
-          node.is_activation() ? !node.is_clipped() : usage.needs_activation || !usage.needs_own_scale;
+          node.is_activation() ? !node.has_fixed_scale() : usage.needs_activation || !usage.needs_own_scale;
       for (NodeIndex& input : node.inputs) {
         if (!result.nodes[input].is_linear() && !(allows_shortcut && is_shortcut(result, input))) {
           input = add_scale_conversion(result, input);
@@ -96,11 +96,41 @@ Graph form_linear_trees(Graph graph) {
   return trees;
 }
 
+// Whether all channels of a node that is not linear inherit their scales from one node other than the input.
+bool has_one_scale_source(const Graph& graph, NodeIndex index) {
+  while (graph.nodes[index].inputs.size() == 1 && !graph.nodes[index].has_own_scale()) {
+    index = graph.nodes[index].inputs[0];
+  }
+  return graph.nodes[index].has_own_scale();
+}
+
+// A product has the bits of both factors, and a sum over many positions several more than its mean needs.
+Graph add_truncations(Graph graph) {
+  constexpr double kMaxUntruncatedDivisor = 16;
+  const bool truncates_pools = graph.has_spline_or_product();
+  return rebuild_graph(std::move(graph), [&](Graph& result, GraphNode node, const NodeOrigin&) {
+    const bool is_product = node.kind == NodeKind::kProduct;
+    for (NodeIndex& input : node.inputs) {
+      if (is_product && !has_one_scale_source(result, input)) {
+        const ring::Shape shape = result.nodes[input].shape;
+        input =
+            result.add_node({node.name + "/rescale", NodeKind::kRescale, {add_scale_conversion(result, input)}, shape});
+      }
+    }
+    const bool is_wide_sum = (truncates_pools || node.kind == NodeKind::kResampling) &&
+                             get_common_divisor(node) > kMaxUntruncatedDivisor &&
+                             has_one_scale_source(result, node.inputs[0]);
+    GraphNode truncation{node.name + "/truncate", NodeKind::kTruncation, {}, node.shape};
+    truncation.inputs = {result.add_node(std::move(node))};
+    return is_product || is_wide_sum ? result.add_node(std::move(truncation)) : truncation.inputs[0];
+  });
+}
+
 }  // namespace
 
 Graph rewrite_graph(Graph graph) {
   Graph distributed = distribute_affine_maps(fold_adjacent_nodes(std::move(graph)));
-  return form_linear_trees(convert_pooled_shortcuts(fold_adjacent_nodes(std::move(distributed))));
+  return add_truncations(form_linear_trees(convert_pooled_shortcuts(fold_adjacent_nodes(std::move(distributed)))));
 }
 
 Graph requantize_average_pools(Graph graph) {
@@ -128,8 +158,10 @@ std::vector<std::vector<NodeIndex>> find_channel_sources(const Graph& graph) {
   std::vector<std::vector<NodeIndex>> sources(graph.nodes.size());
   for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
     const GraphNode& node = graph.nodes[index];
-    if (index == 0 || node.is_activation()) {
+    if (index == 0 || node.has_own_scale()) {
       sources[index].assign(node.shape.channel_count, index);
+    } else if (node.kind == NodeKind::kProduct) {
+      sources[index] = sources[node.inputs[0]];
     } else if (!node.is_linear()) {
       for (const NodeIndex input : node.inputs) {
         sources[index].insert(sources[index].end(), sources[input].begin(), sources[input].end());

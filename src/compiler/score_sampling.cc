@@ -56,10 +56,10 @@ double compute_max_slope(const model::OutputDescription& output, size_t element)
 
 // A map counts like one score at its decision boundary, which gives both a similar weight in the Hessians.
 ScoreSample draw_map_element(const Graph& graph, std::span<const double> values, size_t map_draw_index,
-                             std::mt19937& generator) {
+                             double draw_fraction, std::mt19937& generator) {
   ScoreSample sample{.direction = Eigen::VectorXd::Zero(std::ssize(values)),
                      .slope = kMaxProbabilitySlope,
-                     .weight = 1 / kMapDrawFraction,
+                     .weight = 1 / draw_fraction,
                      .boundary_slope = kMaxProbabilitySlope};
   const auto maps = list_map_offsets(graph);
   size_t map_count = 0;
@@ -98,8 +98,12 @@ ScoreSample draw_score(const Graph& graph, std::span<const model::OutputDescript
                        const std::vector<double>& logits, size_t draw_index, std::mt19937& generator) {
   const size_t score_output_count = graph.get_score_outputs().size();
   const size_t map_count = outputs.size() - score_output_count;
+  if (score_output_count == 0) {
+    return draw_map_element(graph, apply_outputs(graph, outputs, logits), draw_index, 1, generator);
+  }
   if (map_count > 0 && (draw_index + 1) % kMapDrawPeriod == 0) {
-    return draw_map_element(graph, apply_outputs(graph, outputs, logits), draw_index / kMapDrawPeriod, generator);
+    return draw_map_element(graph, apply_outputs(graph, outputs, logits), draw_index / kMapDrawPeriod, kMapDrawFraction,
+                            generator);
   }
   const size_t output_index = (draw_index - (map_count > 0 ? draw_index / kMapDrawPeriod : 0)) % score_output_count;
   generator.discard(1);  // A graph with one output then compiles to the same program as in release 0.2.0.

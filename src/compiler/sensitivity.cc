@@ -45,8 +45,12 @@ class SensitivityMeter {
     const Index block_size = choose_block_size(graph);
     for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
       const GraphNode& node = graph.nodes[index];
-      if (index == 0 || node.is_activation() || (node.is_linear() && roots_[index] == index)) {
+      if (index == 0 || node.has_own_scale() || (node.is_linear() && roots_[index] == index)) {
         result_.squared_gradients[index].setZero(static_cast<Index>(inputs.count), node.shape.channel_count);
+      }
+      if (node.function) {
+        spline_meters_.try_emplace(index, *node.function);
+        result_.spline_errors[index].setZero(static_cast<Index>(inputs.count), SplineErrors::kValueCount);
       }
       if (node.kind == NodeKind::kConvolution) {
         const NodeIndex input = node.inputs[0];
@@ -87,7 +91,8 @@ class SensitivityMeter {
     std::mt19937 generator(scan);
     result_.scores[scan] = draw_score(graph_, outputs_, collect_logits(graph_, tensors), scan, generator);
     propagate_gradients(
-        graph_, tensors, result_.scores[scan].direction, kInactiveSlopes, [&](NodeIndex index, const Matrix& gradient) {
+        graph_, tensors, result_.scores[scan].direction, kInactiveSlopes,
+        [&](NodeIndex index, const Matrix& gradient) {
           if (DoubleMatrix& sums = result_.squared_gradients[index]; sums.size() > 0) {
             for (const auto& row : gradient.rowwise()) {
               sums.row(static_cast<Index>(scan)) += row.cast<double>().cwiseAbs2();
@@ -98,6 +103,12 @@ class SensitivityMeter {
             result_.hessians.at(index).store_scan(*slot, tensors[node.inputs[0]], gradient.array().rowwise() * range,
                                                   generator());
           }
+        },
+        [&](NodeIndex index, const Matrix& gradient) {
+          if (const GraphNode& node = graph_.nodes[index]; node.function) {
+            result_.spline_errors.at(index).row(static_cast<Index>(scan)) =
+                spline_meters_.at(index).measure_scan(tensors[node.inputs[0]], gradient).values;
+          }
         });
   }
 
@@ -106,15 +117,16 @@ class SensitivityMeter {
   const Ranges& ranges_;
   const CalibrationInputs& inputs_;
   std::vector<NodeIndex> roots_;
+  std::map<NodeIndex, SplineErrorMeter> spline_meters_;
   Sensitivity result_;
 };
 
 }  // namespace
 
-ChannelVector Sensitivity::compute_mean_squared_gradients(NodeIndex index) const {
+ChannelVector Sensitivity::average_scans(const DoubleMatrix& rows) const {
   Eigen::RowVectorXd importances(scores.size());
   std::ranges::transform(scores, importances.begin(), &ScoreSample::get_importance);
-  return importances * squared_gradients[index] / static_cast<double>(scores.size());
+  return importances * rows / static_cast<double>(scores.size());
 }
 
 Result<Sensitivity> measure_sensitivity(const Graph& graph, std::span<const model::OutputDescription> outputs,

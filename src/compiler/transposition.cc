@@ -33,6 +33,7 @@ void transpose_graph(Graph& graph) {
     std::swap(node.shape.height, node.shape.width);
     std::swap(node.window.rows, node.window.columns);
     std::swap(node.row_divisors, node.column_divisors);
+    std::swap(node.row_map, node.column_map);
   }
 }
 

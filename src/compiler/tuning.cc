@@ -11,6 +11,7 @@
 #include "compiler/input_folding.h"
 #include "compiler/quantizer.h"
 #include "compiler/rewrites.h"
+#include "compiler/stem_classes.h"
 #include "model/bounds.h"
 
 namespace twinfer::compiler {
@@ -55,8 +56,12 @@ bool is_limited_by_rings(const BitAllocation& allocation) {
 
 class Tuner {
  public:
-  Tuner(Graph graph, model::Manifest manifest, std::vector<imaging::PixelTensor> calibration, double tolerance)
-      : graph_(std::move(graph)), manifest_(std::move(manifest)), tolerance_(tolerance) {
+  Tuner(Graph graph, model::Manifest manifest, std::vector<imaging::PixelTensor> calibration, double tolerance,
+        bool allows_wide_rings)
+      : graph_(std::move(graph)),
+        manifest_(std::move(manifest)),
+        tolerance_(tolerance),
+        allows_wide_rings_(allows_wide_rings) {
     const size_t copy_count =
         (std::clamp(kScansPerImage * calibration.size(), kMinScanCount, kMaxScanCount) - 1) / calibration.size();
     scans_ = {std::move(calibration), graph_.nodes[0].shape, copy_count};
@@ -74,6 +79,11 @@ class Tuner {
     measure_map_magnitudes(graph_, manifest_.outputs, validation_samples_);
     std::copy_n(hessian_indices.begin(), std::min(hessian_indices.size(), kMaxHessianScanCount),
                 std::back_inserter(gradient_indices_));
+    const auto create_input = [&](size_t index) {
+      return create_graph_input(manifest_, scans_.create_scan(gradient_indices_[index]));
+    };
+    graph_ = split_stems(std::move(graph_), manifest_.outputs,
+                         {gradient_indices_.size(), create_input, double(get_white_level(manifest_.input))});
   }
 
   Result<Compilation> compile_graph(const Graph& imported, std::vector<imaging::PixelTensor> held_out) {
@@ -146,10 +156,14 @@ class Tuner {
 
   Result<TunedModel> tune_with_fallback() {
     Result<TunedModel> tuned = tune_graph();
-    if (!tuned.is_ok() && !std::exchange(has_requantized_pools_, true)) {
+    if (!tuned.is_ok() && !graph_.has_spline_or_product() && !std::exchange(has_requantized_pools_, true)) {
       const size_t node_count = graph_.nodes.size();
       graph_ = requantize_average_pools(std::move(graph_));
-      return graph_.nodes.size() > node_count ? tune_graph() : std::move(tuned);
+      tuned = graph_.nodes.size() > node_count ? tune_graph() : std::move(tuned);
+    }
+    if (!tuned.is_ok() && tuned.get_error().code == ErrorCode::kFailedPrecondition && allows_wide_rings_ &&
+        std::exchange(max_ring_bits_, kWideRingBits) != kWideRingBits) {
+      return tune_graph();
     }
     return tuned;
   }
@@ -171,6 +185,10 @@ class Tuner {
     };
     mark_stems(true);
     std::optional<TunedModel> tuned = tune_for_fewest_bytes(ranges, sensitivity);
+    // Such graphs would need weight residuals in most layers, and still miss the tolerance.
+    if (!tuned && graph_.has_spline_or_product() && std::exchange(max_ring_bits_, kWideRingBits) != kWideRingBits) {
+      tuned = tune_for_fewest_bytes(ranges, sensitivity);
+    }
     mark_stems(false);
     if (tuned) {
       return std::move(*tuned);
@@ -182,6 +200,7 @@ class Tuner {
   // Without its clamp, a stem widens the rings of the next layers. Returns nothing if that, or the wider
   // ranges, could cost precision.
   std::optional<TunedModel> tune_for_fewest_bytes(Ranges ranges, const Sensitivity& sensitivity) const {
+    fill_stem_ranges(graph_, ranges);
     AllocationLimits limits = fit_limits(ranges, sensitivity, kCheapestVarianceGrowth);
     if (is_limited_by_rings(allocate_bits(graph_, ranges, sensitivity, limits))) {
       return std::nullopt;
@@ -192,10 +211,12 @@ class Tuner {
 
   AllocationLimits fit_limits(Ranges& ranges, const Sensitivity& sensitivity, double max_variance_growth) const {
     const imaging::Preprocessing& preprocessing = manifest_.preprocessing;
-    return {tolerance_, error_factor_,
+    return {tolerance_,
+            error_factor_,
             manifest_.input.normalization == model::ImageNormalization::kNone && !preprocessing.is_floating_point(),
             limit_accumulators(fit_headroom_bits(graph_, sensitivity, ranges, max_variance_growth)),
-            static_cast<int>(preprocessing.input_bits)};
+            static_cast<int>(preprocessing.input_bits),
+            max_ring_bits_};
   }
 
   // Allocates again until the assumed error factor covers the measured one.
@@ -222,11 +243,11 @@ class Tuner {
           return std::move(*fallback);
         }
         return make_error(ErrorCode::kFailedPrecondition,
-                          "the tolerance {} needs more precision than 32-bit rings hold: the predicted miss rate is "
+                          "the tolerance {} needs more precision than {}-bit rings hold: the predicted miss rate is "
                           "{:.1e} and must be at most {:.0e}, and the largest score error on {} scans is {:.3g}. Node "
                           "'{}' adds the most error. Raise the tolerance",
-                          tolerance_, miss_rate, kMaxMissRate, errors.size(), summarize_errors(errors).max_score_error,
-                          graph_.nodes[allocation.noisiest_node].name);
+                          tolerance_, max_ring_bits_, miss_rate, kMaxMissRate, errors.size(),
+                          summarize_errors(errors).max_score_error, graph_.nodes[allocation.noisiest_node].name);
       }
       // The steps grow, because the ratio differs between allocations.
       limits.error_factor =
@@ -243,10 +264,16 @@ class Tuner {
         headroom_bits[node.inputs[0]] += graph_.nodes[node.inputs[0]].has_narrow_input ? 2 : 1;
       }
     }
-    std::ranges::transform(headroom_bits, headroom_bits.begin(),
-                           [](int bits) { return std::clamp(kMaxRingBits - bits, kMinBits, kMaxAccumulatorBits); });
+    for (const GraphOutput& output : graph_.outputs) {
+      headroom_bits[output.node] += max_ring_bits_ - get_max_output_bits(max_ring_bits_);
+    }
+    std::ranges::transform(headroom_bits, headroom_bits.begin(), [&](int bits) {
+      return std::clamp(max_ring_bits_ - bits, kMinBits, get_max_accumulator_bits());
+    });
     return headroom_bits;
   }
+
+  int get_max_accumulator_bits() const { return max_ring_bits_ - kMinGateHeadroomBits; }
 
   // The prediction ignores correlated errors, as in a flat region, and the Hessians fit the scans that they were
   // measured on. Only the scans with large deviations can miss the tolerance, so they decide.
@@ -280,10 +307,10 @@ class Tuner {
       for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
         // A limit above that of a Clip would let values pass that the float model clips.
         if (const GraphNode& node = graph_.nodes[index];
-            node.is_activation() && is_nearly_clamped[tensors[index]] != 0 && guard_bits[index] < kMaxGuardBits &&
+            node.has_own_scale() && is_nearly_clamped[tensors[index]] != 0 && guard_bits[index] < kMaxGuardBits &&
             (ranges[index] * std::exp2(guard_bits[index] + 1) <= node.upper_limit).all()) {
           int& max_bits = limits.max_accumulator_bits[index];
-          max_bits = std::min(max_bits, kMaxAccumulatorBits - ++guard_bits[index]);
+          max_bits = std::min(max_bits, get_max_accumulator_bits() - ++guard_bits[index]);
           has_changed = true;
         }
       }
@@ -302,7 +329,8 @@ class Tuner {
       for (NodeIndex index = 0; index < graph_.nodes.size(); ++index) {
         allocation.precisions[index].guard_bits = guard_bits[index];
       }
-      TWINFER_ASSIGN_OR_RETURN(auto quantized, quantize_graph(graph_, ranges, sensitivity, allocation.precisions));
+      TWINFER_ASSIGN_OR_RETURN(auto quantized,
+                               quantize_graph(graph_, ranges, sensitivity, allocation.precisions, max_ring_bits_));
       if (std::ranges::max(quantized.excess_bits) == 0) {
         return quantized;
       }
@@ -313,9 +341,9 @@ class Tuner {
         }
         if (max_bits < kMinBits) {
           return make_error(ErrorCode::kFailedPrecondition,
-                            "node '{}' can overflow a 32-bit ring at any precision: its weights allow values far "
+                            "node '{}' can overflow a {}-bit ring at any precision: its weights allow values far "
                             "outside its calibrated range",
-                            graph_.nodes[index].name);
+                            graph_.nodes[index].name, max_ring_bits_);
         }
       }
     }
@@ -326,8 +354,10 @@ class Tuner {
     model.manifest.program = std::move(quantized.program);
     for (size_t index = 0; index < graph_.outputs.size(); ++index) {
       model.manifest.outputs[index].scales = {quantized.output_scales[index]};
-      model.manifest.outputs[index].map_floors.assign(manifest_.outputs[index].map_labels.size(),
-                                                      get_map_floor(graph_.outputs[index]));
+      if (!graph_.outputs[index].is_mask) {
+        model.manifest.outputs[index].map_floors.assign(manifest_.outputs[index].map_labels.size(),
+                                                        get_map_floor(graph_.outputs[index]));
+      }
     }
     TWINFER_RETURN_IF_ERROR(
         model::assign_bit_widths(model.manifest.program, model.parameters, model::InputRange::kEnforced));
@@ -338,6 +368,8 @@ class Tuner {
   Graph graph_;
   model::Manifest manifest_;
   double tolerance_;
+  bool allows_wide_rings_;
+  int max_ring_bits_ = kNarrowRingBits;
   AugmentedScans scans_;
   std::vector<size_t> gradient_indices_;  // Of `scans_`. Those of the validation samples come first.
   std::vector<Sample> validation_samples_;
@@ -352,7 +384,7 @@ Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manife
                                std::vector<imaging::PixelTensor> calibration,
                                std::vector<imaging::PixelTensor> held_out, double tolerance) {
   const auto is_sigmoid_map = [&](const GraphOutput& output) {
-    return graph.is_map(output) && output.activation == model::OutputActivation::kSigmoid;
+    return graph.is_map(output) && !output.is_mask && output.activation == model::OutputActivation::kSigmoid;
   };
   const bool has_sigmoid_map = std::ranges::any_of(graph.outputs, is_sigmoid_map);
   if (has_sigmoid_map) {
@@ -361,12 +393,13 @@ Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manife
       output.is_precise_when_empty = is_sigmoid_map(output);
     }
     if (auto compilation =
-            Tuner(std::move(precise_graph), manifest, calibration, tolerance).compile_graph(imported, held_out);
+            Tuner(std::move(precise_graph), manifest, calibration, tolerance, /*allows_wide_rings=*/false)
+                .compile_graph(imported, held_out);
         compilation.is_ok()) {
       return compilation;
     }
   }
-  Tuner tuner(std::move(graph), std::move(manifest), std::move(calibration), tolerance);
+  Tuner tuner(std::move(graph), std::move(manifest), std::move(calibration), tolerance, /*allows_wide_rings=*/true);
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation, tuner.compile_graph(imported, std::move(held_out)));
   compilation.accuracy.has_imprecise_empty_maps = has_sigmoid_map;
   return compilation;

@@ -24,6 +24,12 @@ bool is_nearly_clamped(const model::Requantize& requantize, std::span<const uint
          int32_t(maximum) > kMaxUsedRangeFraction * upper_limit;
 }
 
+bool is_nearly_clamped(const model::Spline& spline, std::span<const uint32_t> values) {
+  return spline.checks_upper && std::ranges::any_of(values, [&](uint32_t value) {
+           return int32_t(value) > kMaxUsedRangeFraction * spline.limit;
+         });
+}
+
 Eigen::VectorXd subtract_values(const std::vector<double>& actual, const std::vector<double>& expected) {
   return Eigen::VectorXd::Map(actual.data(), actual.size()) - Eigen::VectorXd::Map(expected.data(), expected.size());
 }
@@ -42,13 +48,23 @@ Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& mani
     }
   }
   ScanError error{subtract_values(logits, sample.float_logits),
-                  subtract_values(actual.scores, expected_scores).cwiseAbs().maxCoeff(), evaluation.is_out_of_range()};
+                  subtract_values(actual.scores, expected_scores).lpNorm<Eigen::Infinity>(),
+                  evaluation.is_out_of_range()};
   if (model::has_heat_maps(manifest)) {
     const std::vector<double> expected = apply_outputs(graph, manifest.outputs, sample.float_logits);
-    error.min_map_correlation =
-        compute_min_correlation(graph, actual.heat_maps, std::span(expected).subspan(expected_scores.size()));
+    if (!actual.heat_maps.empty()) {
+      error.min_map_correlation =
+          compute_min_correlation(graph, actual.heat_maps, std::span(expected).subspan(expected_scores.size()));
+    }
     const std::vector<double> values = apply_outputs(graph, manifest.outputs, std::move(logits));
     for (const auto& [index, offset] : list_map_offsets(graph)) {
+      if (graph.outputs[index].is_mask) {
+        const auto size = static_cast<Eigen::Index>(graph.nodes[graph.outputs[index].node].shape.get_element_count());
+        error.score_error = std::max(error.score_error, (Eigen::VectorXd::Map(&values[offset], size) -
+                                                         Eigen::VectorXd::Map(&expected[offset], size))
+                                                            .lpNorm<Eigen::Infinity>());
+        continue;
+      }
       error.map_miss_rates.push_back(compute_map_miss_rate(
           graph, graph.outputs[index], std::span(values).subspan(offset), std::span(expected).subspan(offset)));
     }
@@ -130,6 +146,8 @@ Result<std::vector<uint8_t>> find_nearly_clamped_tensors(const Graph& graph, con
     for (size_t index = 0; flags.is_ok() && index < program.nodes.size(); ++index) {
       if (const auto* requantize = std::get_if<model::Requantize>(&program.nodes[index].operation)) {
         (*flags)[index] |= is_nearly_clamped(*requantize, (*tensors)[index]) ? 1 : 0;
+      } else if (const auto* spline = std::get_if<model::Spline>(&program.nodes[index].operation)) {
+        (*flags)[index] |= is_nearly_clamped(*spline, (*tensors)[index]) ? 1 : 0;
       }
     }
   });

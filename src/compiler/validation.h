@@ -14,7 +14,8 @@ struct Sample {
 
 struct ScanError {
   Eigen::VectorXd logit_errors;
-  // The largest of its scores' errors. For an output without an activation, the score is the logit.
+  // The largest of the errors of its scores and its masks' cells. For an output without an activation, the score is the
+  // logit.
   double score_error = 0;
   bool is_clamped = false;
   std::optional<double> min_map_correlation;
@@ -32,7 +33,7 @@ Result<std::vector<ScanError>> measure_errors(const Graph& graph, const model::C
 Result<size_t> count_out_of_range_images(const Graph& graph, const model::CompiledModel& model,
                                          std::span<const imaging::PixelTensor> images);
 
-// For each tensor, whether it is a Requantize that some sample drives close to a limit of model::RangeChecks. The
+// For each tensor, whether it is a Requantize or a Spline that some sample drives close to a checked limit. The
 // ranges leave more room than that in float32, so rounding errors have used it.
 Result<std::vector<uint8_t>> find_nearly_clamped_tensors(const Graph& graph, const model::CompiledModel& model,
                                                          std::span<const Sample> samples);

@@ -5,8 +5,8 @@
 #include <random>
 
 #include "base/worker_pool.h"
-#include "compiler/float_evaluator.h"
 #include "compiler/matrix_product.h"
+#include "compiler/operations/convolution.h"
 
 namespace twinfer::compiler {
 namespace {

@@ -1,0 +1,150 @@
+#include "compiler/function_decomposition.h"
+
+namespace twinfer::compiler {
+namespace {
+
+using Form = ActivationFunction::Form;
+
+// From here to twice this magnitude, the function must be linear. exp() of such an input is finite.
+constexpr double kAsymptoteStart = 256;
+constexpr int kProbesPerOctave = 32;
+constexpr int kProbeOctaveCount = 24;
+// These are relative to the largest residual. A rectifier's table may extend to twice its width.
+constexpr double kRectifierTail = 3e-4;
+constexpr double kSaturatingTail = 1e-5;
+constexpr double kMaxTableError = 1e-3;
+constexpr double kNegligibleValue = 1e-7;
+// With a largest residual of 1, a sigmoid's input and result then need about the same step.
+constexpr double kSaturatingWidth = 4;
+
+std::vector<double> list_probes() {
+  std::vector<double> probes = {0};
+  for (int index = 0; index < kProbeOctaveCount * kProbesPerOctave; ++index) {
+    const double magnitude = 2 * kAsymptoteStart * std::exp2(-static_cast<double>(index) / kProbesPerOctave);
+    probes.insert(probes.end(), {magnitude, -magnitude});
+  }
+  return probes;
+}
+
+// The next 4, 5 or 6 times a power of two, so that a table's width reveals little and has round segments.
+double round_width(double width) {
+  if (width <= 0) {
+    return 0;
+  }
+  const double unit = std::exp2(std::ilogb(width) - 2);
+  const double count = std::ceil(width / unit);
+  return unit * (count == 7 ? 8 : count);
+}
+
+double round_coefficient(double value) {
+  return std::abs(value - std::rint(value)) < kNegligibleValue ? std::rint(value) : value;
+}
+
+// function(x) = offset + slope * x + rectifier_factor * max(x, 0) + the residual, which is 0 far below 0.
+struct Decomposition {
+  const ScalarFunction& function;
+  const std::vector<double> probes = list_probes();
+  const double slope =
+      round_coefficient((function(-kAsymptoteStart) - function(-2 * kAsymptoteStart)) / kAsymptoteStart);
+  const double offset = round_coefficient(function(-kAsymptoteStart) + slope * kAsymptoteStart);
+  const double rectifier_factor =
+      round_coefficient((function(2 * kAsymptoteStart) - function(kAsymptoteStart)) / kAsymptoteStart - slope);
+
+  double compute_residual(double value) const {
+    return function(value) - offset - slope * value - rectifier_factor * std::max(value, 0.0);
+  }
+
+  // The largest magnitude of `compute_value` at any probe, or infinity if one is NaN.
+  double find_largest(const ScalarFunction& compute_value) const {
+    double largest = 0;
+    for (const double probe : probes) {
+      const double magnitude = std::abs(compute_value(probe));
+      largest = std::isnan(magnitude) ? INFINITY : std::max(largest, magnitude);
+    }
+    return largest;
+  }
+
+  // On the side of `sign`, the distance from 0 beyond which the residual changes by at most `tolerance`.
+  double find_width(double sign, double tolerance) const {
+    const double limit = compute_residual(sign * kAsymptoteStart);
+    return round_width(find_largest([&](double probe) {
+      return probe * sign > 0 && std::abs(compute_residual(probe) - limit) > tolerance ? probe : 0;
+    }));
+  }
+};
+
+NodeIndex add_nontrivial_map(Graph& graph, const std::string& name, NodeIndex input, double factor, double offset) {
+  return factor == 1 && offset == 0
+             ? input
+             : graph.add_affine_map(name, input, static_cast<float>(factor), static_cast<float>(offset));
+}
+
+// Adds the residual, which has the largest magnitude `magnitude`, and the rectifier if `is_rectifier`.
+std::optional<NodeIndex> add_table(Graph& graph, const std::string& name, NodeIndex input, const Decomposition& parts,
+                                   double magnitude, bool is_rectifier) {
+  const double tolerance = (is_rectifier ? kRectifierTail : kSaturatingTail) * magnitude;
+  const double lower_width = parts.find_width(-1, tolerance);
+  const double upper_width = parts.find_width(1, tolerance);
+  const double width = std::max(lower_width, upper_width);
+  if (width == 0 || width > kAsymptoteStart / 2) {
+    return std::nullopt;
+  }
+  // The ReLU leaves a kink at 0, which is thus between two segments.
+  const double first_input = is_rectifier || lower_width == 0 ? 0 : -width;
+  const double input_factor = is_rectifier ? 1 : kSaturatingWidth / ((upper_width == 0 ? 0 : width) - first_input);
+  const double result_factor = is_rectifier ? parts.rectifier_factor : round_coefficient(magnitude);
+  const auto table = std::make_shared<const ActivationFunction>(
+      is_rectifier ? Form::kRectifier : Form::kSaturating, is_rectifier ? width : kSaturatingWidth,
+      [&](double value) { return parts.compute_residual(first_input + value / input_factor) / result_factor; });
+  const double error = parts.find_largest([&](double probe) {
+    const double value = is_rectifier ? std::abs(probe) : (probe - first_input) * input_factor;
+    return table->evaluate_residual(value) * result_factor - parts.compute_residual(probe);
+  });
+  if (error > kMaxTableError * magnitude) {
+    return std::nullopt;
+  }
+  input = add_nontrivial_map(graph, name + "/shift", input, input_factor, -first_input * input_factor);
+  const NodeIndex result = graph.add_node({.name = name,
+                                           .kind = NodeKind::kFunction,
+                                           .inputs = {input},
+                                           .shape = graph.nodes[input].shape,
+                                           .function = table});
+  return add_nontrivial_map(graph, name + "/scale", result, result_factor, 0);
+}
+
+}  // namespace
+
+std::optional<NodeIndex> add_scalar_function(Graph& graph, const std::string& name, NodeIndex input,
+                                             const ScalarFunction& function) {
+  const Decomposition parts{function};
+  const double magnitude = parts.find_largest([&](double probe) { return parts.compute_residual(probe); });
+  if (!std::isfinite(magnitude)) {
+    return std::nullopt;
+  }
+  const bool has_table = magnitude > kNegligibleValue;
+  const double asymmetry =
+      parts.find_largest([&](double probe) { return parts.compute_residual(probe) - parts.compute_residual(-probe); });
+  const bool is_rectifier = has_table && parts.rectifier_factor != 0 && asymmetry <= kSaturatingTail * magnitude;
+  std::vector<NodeIndex> terms;
+  if (has_table) {
+    const std::optional<NodeIndex> table = add_table(graph, name, input, parts, magnitude, is_rectifier);
+    if (!table) {
+      return std::nullopt;
+    }
+    terms.push_back(*table);
+  }
+  if (!is_rectifier && parts.rectifier_factor != 0) {
+    terms.push_back(add_nontrivial_map(graph, name + "/scale", graph.add_relu(name + "/positive", input),
+                                       parts.rectifier_factor, 0));
+  }
+  if (parts.slope != 0 || terms.empty()) {
+    terms.push_back(add_nontrivial_map(graph, name + "/linear", input, parts.slope, 0));
+  }
+  NodeIndex sum = add_nontrivial_map(graph, name + "/offset", terms[0], 1, parts.offset);
+  for (const NodeIndex term : std::span(terms).subspan(1)) {
+    sum = graph.add_sum(name, sum, term);
+  }
+  return sum;
+}
+
+}  // namespace twinfer::compiler

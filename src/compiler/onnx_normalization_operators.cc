@@ -1,0 +1,175 @@
+// Operators that normalize a tensor by its own statistics.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numbers>
+
+#include "compiler/function_decomposition.h"
+#include "compiler/onnx_normalization_patterns.h"
+#include "compiler/onnx_operators.h"
+
+namespace twinfer::compiler {
+namespace {
+
+// Keeps the inverse deviation of a zero vector finite in float32.
+constexpr double kMinEpsilon = 1e-24;
+// Up to this lower limit of a norm, adding its square to the squared norm gives practically the same quotients.
+constexpr double kMaxNormLimit = 1e-5;
+
+// Input 0, whose dimensions `axes` must be its channels.
+Result<TensorValue> get_channel_vectors(const OnnxNode& node, const Graph& graph, const Dimensions& axes) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_axes(input));
+  Axes covered;
+  for (const int64_t axis : axes) {
+    covered.insert(covered.end(), groups[axis].begin(), groups[axis].end());
+  }
+  if (!holds_channels(covered, graph.nodes[input.node].shape)) {
+    return make_model_error("it normalizes the axes [{}] of [{}], which must hold the channels and nothing else",
+                            fmt::join(axes, ", "), fmt::join(input.dimensions, ", "));
+  }
+  return input;
+}
+
+// LayerNormalization, and RMSNormalization, which subtracts no mean and has no bias.
+template <bool kSubtractsMean>
+Result<Value> import_layer_normalization(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, node.get_dimensions(0));
+  TWINFER_ASSIGN_OR_RETURN(const auto first_axis, normalize_axis(node.get_integer("axis", -1), dimensions.size()));
+  const auto axis = static_cast<int64_t>(first_axis);
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input,
+                           get_channel_vectors(node, graph, create_sequence(axis, std::ssize(dimensions) - axis)));
+  const ring::Shape shape = graph.nodes[input.node].shape;
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* scale, node.get_constant(1));
+  TWINFER_ASSIGN_OR_RETURN(const Matrix factors, broadcast_to_tensor(*scale, input, shape));
+  Matrix offsets = Matrix::Zero(1, shape.channel_count);
+  if (node.has_input(2)) {
+    TWINFER_ASSIGN_OR_RETURN(const ConstantValue* bias, node.get_constant(2));
+    TWINFER_ASSIGN_OR_RETURN(offsets, broadcast_to_tensor(*bias, input, shape));
+  }
+  if (factors.rows() != 1) {
+    return make_model_error("the scale differs between positions, but may differ only between channels");
+  }
+  const NodeIndex normalized = graph.add_normalization(node.name, input.node, kSubtractsMean,
+                                                       std::max(kMinEpsilon, node.get_float("epsilon", 1e-5)));
+  return Value(input.replace_node(graph.add_affine_map(node.name + "/scale", normalized, factors, offsets)));
+}
+
+// input / sqrt(the sum of its channels' squares + epsilon), or with their mean.
+Value divide_by_norm(const OnnxNode& node, Graph& graph, const TensorValue& input, bool is_mean, double epsilon) {
+  const double term_count = is_mean ? 1 : graph.nodes[input.node].shape.channel_count;
+  const NodeIndex normalized =
+      graph.add_normalization(node.name, input.node, false, std::max(kMinEpsilon, epsilon / term_count));
+  return input.replace_node(
+      graph.add_affine_map(node.name + "/scale", normalized, static_cast<float>(1 / std::sqrt(term_count)), 0));
+}
+
+Result<Value> import_lp_normalization(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, node.get_dimensions(0));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions axes, normalize_axes({node.get_integer("axis", -1)}, dimensions.size()));
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, get_channel_vectors(node, graph, axes));
+  if (node.get_integer("p", 2) != 2) {
+    return make_model_error("p is {}, but must be 2", node.get_integer("p", 2));
+  }
+  return divide_by_norm(node, graph, input, false, 0);
+}
+
+Result<Value> import_division_by_norm(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions axes, node.get_reduced_axes());
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, get_channel_vectors(node, graph, axes));
+  TWINFER_ASSIGN_OR_RETURN(const double exponent, node.get_scalar(kNormExponentInput, 2));
+  TWINFER_ASSIGN_OR_RETURN(const double epsilon, node.get_scalar(kNormEpsilonInput, 0));
+  TWINFER_ASSIGN_OR_RETURN(const double limit, node.get_scalar(kNormLimitInput, 0));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions expansion, node.get_list(kNormShapeInput));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, broadcast_dimensions(input.dimensions, expansion));
+  if (exponent != 2 || epsilon < 0 || limit < 0 || limit > kMaxNormLimit || node.get_integer("keepdims", 1) == 0 ||
+      dimensions != input.dimensions) {
+    return make_model_error("the divisor must be a Euclidean norm with keepdims=1, and a lower limit of at most {}",
+                            kMaxNormLimit);
+  }
+  return divide_by_norm(node, graph, input, node.get_integer(kNormIsMeanAttribute, 0) != 0, epsilon + limit * limit);
+}
+
+// Halves the side `side` until it is 1, with log(exp(a) + exp(b)) = b + softplus(a - b). A last element without a
+// partner is paired with itself, and then corrected.
+Result<NodeIndex> add_log_sum_exp(const OnnxNode& node, Graph& graph, NodeIndex input, uint32_t ring::Shape::*side) {
+  const auto select_half = [&](const Dimensions& indices) {
+    if (side == &ring::Shape::channel_count) {
+      const Eigen::Index size = graph.nodes[input].shape.channel_count;
+      return graph.add_channel_map(node.name + "/select", input, Matrix::Identity(size, size)(Eigen::all, indices));
+    }
+    const AxisMap map = create_selection_map(indices, 0, 0);
+    const bool is_row = side == &ring::Shape::height;
+    return graph.add_resampling(node.name + "/select", input, is_row ? map : AxisMap(), is_row ? AxisMap() : map);
+  };
+  while (graph.nodes[input].shape.*side > 1) {
+    const int64_t size = graph.nodes[input].shape.*side;
+    TWINFER_RETURN_IF_ERROR(node.check_result_size({size, size}));
+    const NodeIndex first = select_half(create_sequence(0, (size + 1) / 2));
+    const NodeIndex second = select_half(create_sequence(size - 1, (size + 1) / 2, -1));
+    const NodeIndex difference =
+        graph.add_sum(node.name, first, graph.add_affine_map(node.name + "/negate", second, -1, 0));
+    input = graph.add_sum(node.name, second, *add_scalar_function(graph, node.name, difference, compute_softplus));
+    if (size % 2 != 0) {
+      const ring::Shape shape = graph.nodes[input].shape;
+      Matrix offsets = Matrix::Zero(Eigen::Index{shape.height} * shape.width, shape.channel_count);
+      constexpr float kOffset = -std::numbers::ln2_v<float>;
+      if (side == &ring::Shape::channel_count) {
+        offsets.rightCols(1).setConstant(kOffset);
+      } else if (side == &ring::Shape::height) {
+        offsets.bottomRows(shape.width).setConstant(kOffset);
+      } else {
+        offsets(Eigen::seqN(shape.width - 1, shape.height, shape.width), Eigen::all).setConstant(kOffset);
+      }
+      input = graph.add_affine_map(node.name + "/correct", input, Matrix::Ones(1, shape.channel_count), offsets);
+    }
+  }
+  return input;
+}
+
+Result<Value> import_log_sum_exp(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(Dimensions axes, node.get_reduced_axes());
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
+  NodeIndex result = input.node;
+  std::ranges::sort(axes, std::greater());
+  for (const int64_t index : axes) {
+    for (const Axis& axis : std::exchange(groups[index], {})) {
+      if (axis.kind == AxisKind::kBatch) {
+        return make_model_error("axis {} holds the batch, which cannot be reduced", index);
+      }
+      const auto side = axis.kind == AxisKind::kChannel ? &ring::Shape::channel_count
+                        : axis.kind == AxisKind::kRow   ? &ring::Shape::height
+                                                        : &ring::Shape::width;
+      TWINFER_ASSIGN_OR_RETURN(result, add_log_sum_exp(node, graph, result, side));
+    }
+    if (node.get_integer("keepdims", 1) == 0) {
+      groups.erase(groups.begin() + index);
+    }
+  }
+  return Value(create_view(result, groups));
+}
+
+}  // namespace
+
+Result<NodeIndex> add_softmax(const OnnxNode& node, Graph& graph, NodeIndex input, bool is_logarithm) {
+  const uint32_t class_count = graph.nodes[input].shape.channel_count;
+  TWINFER_ASSIGN_OR_RETURN(const NodeIndex total, add_log_sum_exp(node, graph, input, &ring::Shape::channel_count));
+  const NodeIndex logarithms = graph.add_sum(
+      node.name, input, graph.add_channel_map(node.name + "/negate", total, -Matrix::Ones(1, class_count)));
+  return is_logarithm ? logarithms : *add_scalar_function(graph, node.name, logarithms, [](double value) {
+    return std::exp(std::min(value, 0.0));
+  });
+}
+
+OperatorImporters list_normalization_importers() {
+  return {
+      {kDivisionByNormType, import_division_by_norm},
+      {"LayerNormalization", import_layer_normalization<true>},
+      {"LpNormalization", import_lp_normalization},
+      {"ReduceLogSumExp", import_log_sum_exp},
+      {"RMSNormalization", import_layer_normalization<false>},
+  };
+}
+
+}  // namespace twinfer::compiler

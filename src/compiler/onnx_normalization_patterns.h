@@ -1,0 +1,21 @@
+// Divisions of a tensor by its own norm, which exporters spell in several nodes.
+#pragma once
+
+#include <onnx/onnx_pb.h>
+
+namespace twinfer::compiler {
+
+// x / max(sqrt(sum(x^exponent) + epsilon), limit), with the divisor expanded to a shape. The operator has the first
+// two inputs and the attributes of a reduction, and these optional ones.
+inline constexpr const char* kDivisionByNormType = "Div by norm";
+inline constexpr int kNormExponentInput = 2;
+inline constexpr int kNormEpsilonInput = 3;
+inline constexpr int kNormLimitInput = 4;
+inline constexpr int kNormShapeInput = 5;
+inline constexpr const char* kNormIsMeanAttribute = "is_mean";  // Instead of the sum.
+
+// Replaces each such Div, as in torch.nn.functional.normalize and in a layer normalization before opset 17. Removes the
+// nodes that only it used.
+void replace_normalization_patterns(onnx::GraphProto& graph);
+
+}  // namespace twinfer::compiler
