@@ -382,6 +382,8 @@ def test_inspect_and_plan_state_the_traffic_that_a_pair_without_dealers_sends(ru
     bytes_per_scan = cost["online_bytes_per_scan"] + cost["offline_bytes_per_scan"] + cost["weight_mask_bytes"] / 4096
     assert plan["two_party"]["peer_gb_per_day"] == pytest.approx(2 * bytes_per_scan)
     assert plan["two_party"]["min_pair_count"] >= plan["min_pair_count"]
+    other_cost = json.loads(run_twinfer("model", "inspect", model, "--json", "--lpn-table-mib", 4).stdout)["two_party"]
+    assert other_cost["offline_bytes_per_scan"] != cost["offline_bytes_per_scan"]
 
     with start_cluster(round_trip_ms=0, server_set=["pool_bundle_count=2", "small_lpn_table=false"]) as cluster:
         assert {node["role"] for node in cluster.get_status()["nodes"]} == {"server"}
@@ -400,12 +402,16 @@ def test_inspect_and_plan_state_the_traffic_that_a_pair_without_dealers_sends(ru
         wait_until(lambda: abs(count_generation_bytes() - initial_bytes - cost["offline_bytes_per_scan"]) <= 2)
 
 
-def test_a_pair_with_the_small_lpn_table_is_exact(run_twinfer, start_cluster, write_model, tmp_path):
+@pytest.mark.parametrize(
+    ("setting", "set_name"), [("small_lpn_table=true", "ferret_b11"), ("lpn_table_mib=4", "ferret_b9")]
+)
+def test_a_pair_with_a_small_lpn_table_is_exact(run_twinfer, start_cluster, write_model, tmp_path, setting, set_name):
     model = write_model("residual", 1)
     scan = tmp_path / "scan.png"
     Image.linear_gradient("L").save(scan)
-    with start_cluster(round_trip_ms=0, server_set="small_lpn_table=true") as cluster:
+    with start_cluster(round_trip_ms=0, server_set=setting) as cluster:
         cluster.publish_model(model)
+        assert f"generates OTs with {set_name}" in (cluster.directory / "nodes/pair0-party0/log").read_text()
         served = run_twinfer("infer", scan, "--cluster", cluster.file, "--model", "residual", "--json").stdout
     assert parse_logits(served) == parse_logits(run_twinfer("reference", model, scan, "--json").stdout)
 
@@ -509,3 +515,15 @@ def test_plan_overlaps_a_scans_transfers_with_its_delays(run_twinfer, write_mode
 
     delay_s, transfer_s = predict_latency_s(100, 1e6), predict_latency_s(0, 1)
     assert max(delay_s, transfer_s) < predict_latency_s(100, 1) < delay_s + 0.9 * transfer_s
+
+
+def test_a_server_refuses_settings_that_name_no_single_lpn_set(run_twinfer, start_cluster):
+    with start_cluster(round_trip_ms=0) as cluster:
+        path = next((cluster.directory / "nodes/pair0-party0").glob("*.toml"))
+        edited_path = path.with_name("edited.toml")
+        for lines, problem in (
+            ("lpn_table_mib = 12", "must be 4, 8, 16 or 32"),
+            ("lpn_table_mib = 8\nsmall_lpn_table = true", "cannot be set beside lpn_table_mib"),
+        ):
+            edited_path.write_text(f"{lines}\n{path.read_text()}")
+            assert problem in run_twinfer("server", "--config", edited_path, check=False).stderr

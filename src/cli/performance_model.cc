@@ -86,6 +86,10 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
   add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 3");
   add_number("--ot-ns", hardware.ot_ns, 0, 1e4, "CPU time of one OT without dealers; about 18 on an AMD Zen 3");
   add_number("--scans-per-weight-mask", hardware.scans_per_weight_mask, 1, 1 << 30, "The servers' setting");
+  command
+      .add_option("--lpn-table-mib", hardware.lpn_table_mib, "Of the LPN parameter set that the servers have chosen")
+      ->check(CLI::IsMember({4, 8, 16, 32}))
+      ->capture_default_str();
 }
 
 double get_peer_bytes_per_scan(const ScanCost& cost, const Hardware& hardware) {

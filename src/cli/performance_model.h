@@ -20,6 +20,7 @@ struct Hardware {
   double core_speed = 1;                   // Relative to the core on which the constants were measured.
   double ot_ns = 11;  // Of each server. Depends on the L3 cache more than on `core_speed`, which does not scale it.
   size_t scans_per_weight_mask = 4096;
+  size_t lpn_table_mib = 32;
 };
 
 // One scan's work: online, and for its part of the supply.

@@ -1,17 +1,35 @@
+#include <spdlog/spdlog.h>
+
 #include "base/directory_lock.h"
+#include "base/machine_resources.h"
 #include "base/worker_pool.h"
 #include "cli/command.h"
 #include "cli/node_file.h"
 #include "ledger/sqlite_ledger.h"
 #include "node/node_process.h"
+#include "ot/parameter_choice.h"
 #include "server/server.h"
 
 namespace twinfer::cli {
 namespace {
 
+size_t choose_lpn_table_mib(const config::ServerConfig& config, size_t worker_count) {
+  const size_t core_count = std::min(worker_count, get_available_core_count());
+  const std::vector<double> ot_times_ns = ot::measure_ot_times(core_count);
+  const double link_mbit_s =
+      config.link_rate_mbit_s > 0 ? config.link_rate_mbit_s : config.node.cluster.link.bandwidth_mbit_s;
+  const ot::Parameters& parameters = ot::choose_parameters(ot_times_ns, core_count, link_mbit_s);
+  spdlog::info("an OT takes {:.1f} ns with LPN tables of 32, 16, 8 and 4 MiB; {} cores and {} Mbit/s ask for {} MiB",
+               fmt::join(ot_times_ns, ", "), core_count, link_mbit_s, parameters.get_table_mib());
+  return parameters.get_table_mib();
+}
+
 class ServerService final : public node::NodeService {
  public:
-  Status start_server(const config::ServerConfig& config, const node::NodeResources& resources) {
+  Status start_server(config::ServerConfig config, const node::NodeResources& resources) {
+    if (config.lpn_table_mib == 0 && config.node.cluster.dealers.empty()) {
+      config.lpn_table_mib = choose_lpn_table_mib(config, resources.workers.get_thread_count());
+    }
     TWINFER_ASSIGN_OR_RETURN(std::shared_ptr<ledger::Ledger> ledger, ledger::open_sqlite_ledger(config.data_directory));
     TWINFER_ASSIGN_OR_RETURN(auto model_disk, model_store::open_model_directory(config.data_directory / "models"));
     TWINFER_ASSIGN_OR_RETURN(auto failed_checks,

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <bit>
 #include <map>
 
 #include "base/machine_resources.h"
@@ -74,6 +75,22 @@ size_t get_needed_connection_count(double link_rate_mbit_s) {
   constexpr double kConnectionRateMbitS = 8;
   const double rate_mbit_s = link_rate_mbit_s > 0 ? link_rate_mbit_s : kDefaultLinkRateMbitS;
   return std::min(static_cast<size_t>(rate_mbit_s / kConnectionRateMbitS), kMaxPeerConnectionCount);
+}
+
+size_t read_lpn_table_mib(TableReader& table) {
+  size_t table_mib = 0;
+  table.read_integer("lpn_table_mib", table_mib, 4, 32);
+  if (table_mib != 0 && !std::has_single_bit(table_mib)) {
+    table.report_error("lpn_table_mib", "must be 4, 8, 16 or 32");
+  }
+  if (table.has_key("small_lpn_table")) {
+    bool is_small = false;
+    table.read_boolean("small_lpn_table", is_small);
+    if (std::exchange(table_mib, is_small ? 16 : 32) != 0) {
+      table.report_error("small_lpn_table", "cannot be set beside lpn_table_mib");
+    }
+  }
+  return table_mib;
 }
 
 }  // namespace
@@ -171,11 +188,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
     server.overlaps = table.get_value_or_report("overlap", parse_overlaps(table.read_string("overlap")));
   }
   table.read_integer("tile_element_count", server.tile_element_count, 1, 1 << 30);
-#ifdef __x86_64__
-  // Such processors limit a pair before its link does.
-  server.small_lpn_table = !__builtin_cpu_supports("avx512f");
-#endif
-  table.read_boolean("small_lpn_table", server.small_lpn_table);
+  server.lpn_table_mib = read_lpn_table_mib(table);
   table.read_integer("max_batch_scan_count", server.max_batch_scan_count, 1, 256);
   table.read_integer("scans_per_weight_mask", server.scans_per_weight_mask, 1, 1 << 30);
   table.read_integer("peer_connection_count", server.peer_connection_count, 1, kMaxPeerConnectionCount);

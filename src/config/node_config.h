@@ -67,9 +67,8 @@ struct ServerConfig {
 
   Overlaps overlaps;
   size_t tile_element_count = 32768;
-  // Asks for ferret_b11, which saves a quarter of the OTs' CPU time on Zen 3 and costs a ResNet-18 scan 2.5 MB. A
-  // server's file defaults to it without AVX-512. Turn it on where the cores limit a pair. See journal/ot-kernels.md.
-  bool small_lpn_table = false;
+  // Asks for the LPN parameter set with this table. With 0, `twinfer server` chooses it by a measurement.
+  size_t lpn_table_mib = 0;
   size_t max_batch_scan_count = 4;
   size_t scans_per_weight_mask = 4096;
   size_t peer_connection_count = 4;  // load_server_config() raises it to what link_rate_mbit_s needs.

@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <memory>
 
 #include "base/check.h"
@@ -72,11 +73,11 @@ struct BlockVector {
   BlockVector multiply_high_halves(BlockVector other) const {
     return swap_halves().multiply_low_halves(other.swap_halves());
   }
-  static void store_low_words(const BlockVector* vectors, uint32_t* words) {
-    for (size_t index = 0; index < 4; ++index) {
-      words[index] = static_cast<uint32_t>(vectors[index].value.low);
-    }
+  static BlockVector pack_low_words(const BlockVector* vectors) {
+    return {{(vectors[0].value.low & UINT32_MAX) | vectors[1].value.low << 32,
+             (vectors[2].value.low & UINT32_MAX) | vectors[3].value.low << 32}};
   }
+  void store_words(uint32_t* words) const { std::memcpy(words, &value, sizeof(value)); }
 };
 
 template <typename Vector>
@@ -108,6 +109,7 @@ struct BlockVector {
   static constexpr size_t kLaneCount = kLanes;
   using Tag = hn::FixedTag<uint64_t, 2 * kLanes>;
   using ByteTag = hn::Repartition<uint8_t, Tag>;
+  using WordTag = hn::Repartition<uint32_t, Tag>;
   hn::Vec<Tag> value;
 
   static HWY_INLINE BlockVector load_blocks(const Block* blocks) { return {hn::LoadU(Tag(), &blocks->low)}; }
@@ -129,7 +131,7 @@ struct BlockVector {
   }
   // Of 32 bits, in any lane.
   HWY_INLINE bool has_zero_word() const {
-    const hn::Repartition<uint32_t, Tag> tag;
+    const WordTag tag;
     return !hn::AllFalse(tag, hn::Eq(hn::BitCast(tag, value), hn::Zero(tag)));
   }
   // Shifts the whole block right by 32 bits.
@@ -182,13 +184,24 @@ struct BlockVector {
     }
   }
 
-  // Writes the low 32 bits of each block of four vectors, in the order of the blocks.
-  static HWY_INLINE void store_low_words(const BlockVector* vectors, uint32_t* words) {
-    const hn::Repartition<uint32_t, Tag> tag;
-    const auto lower = hn::ConcatEven(tag, hn::BitCast(tag, vectors[1].value), hn::BitCast(tag, vectors[0].value));
-    const auto upper = hn::ConcatEven(tag, hn::BitCast(tag, vectors[3].value), hn::BitCast(tag, vectors[2].value));
-    hn::StoreU(hn::ConcatEven(tag, upper, lower), tag, words);
+  // The low 32 bits of each block of four vectors, in the order of the blocks.
+  static HWY_INLINE BlockVector pack_low_words(const BlockVector* vectors) {
+    const WordTag tag;
+    const auto get_words = [vectors](size_t index) HWY_ATTR { return hn::BitCast(WordTag(), vectors[index].value); };
+    if constexpr (kLanes == 4) {
+      return {hn::BitCast(Tag(), hn::ConcatEven(tag, hn::ConcatEven(tag, get_words(3), get_words(2)),
+                                                hn::ConcatEven(tag, get_words(1), get_words(0))))};
+    }
+    const auto packed = hn::InterleaveLower(hn::BitCast(Tag(), hn::InterleaveLower(get_words(0), get_words(1))),
+                                            hn::BitCast(Tag(), hn::InterleaveLower(get_words(2), get_words(3))));
+    if constexpr (kLanes == 2) {
+      static constexpr int32_t kOrder[] = {0, 4, 1, 5, 2, 6, 3, 7};
+      return {hn::BitCast(Tag(), hn::TableLookupLanes(hn::BitCast(tag, packed), hn::SetTableIndices(tag, kOrder)))};
+    }
+    return {packed};
   }
+  // GCC 12 copies an AVX2 vector in pieces, through the stack, if std::memcpy() stores it.
+  HWY_INLINE void store_words(uint32_t* words) const { hn::StoreU(hn::BitCast(WordTag(), value), WordTag(), words); }
 
   HWY_INLINE hn::Vec<ByteTag> convert_to_bytes() const { return hn::BitCast(ByteTag(), value); }
   static HWY_INLINE BlockVector convert_from_bytes(hn::Vec<ByteTag> bytes) { return {hn::BitCast(Tag(), bytes)}; }

@@ -34,12 +34,6 @@ CheckSums sum_masks(const Block* cots) {
 
 constexpr size_t kLeavesPerStepSum = 16;
 
-// A group's leaves, their step sums, its syndromes and their choice bits.
-size_t count_working_blocks(const Parameters& parameters) {
-  return parameters.get_group_size() + parameters.get_group_size() / kLeavesPerStepSum +
-         2 * get_syndrome_count(parameters.tree_depth) * kTreesPerGroup;
-}
-
 }  // namespace
 
 std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batch_count) {
@@ -54,8 +48,22 @@ std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batc
   return segment_counts;
 }
 
+size_t GroupMemory::count_blocks(const Parameters& parameters) {
+  return parameters.get_group_size() + parameters.get_group_size() / kLeavesPerStepSum +
+         2 * get_syndrome_count(parameters.tree_depth) * kTreesPerGroup;
+}
+
+TreeGroup GroupMemory::get_trees() {
+  const size_t leaf_count = kTreesPerGroup << depth_;
+  TreeGroup trees{.depth = depth_, .leaves = blocks_.data(), .step_sums = &blocks_[leaf_count]};
+  trees.syndromes = trees.step_sums + leaf_count / kLeavesPerStepSum;
+  trees.syndrome_choices = trees.syndromes + get_syndrome_count(depth_) * kTreesPerGroup;
+  return trees;
+}
+
 size_t get_segment_working_bytes(const Parameters& parameters) {
-  return count_working_blocks(parameters) * sizeof(Block) + get_segment_message_bytes(parameters) + sizeof(PadBatch);
+  return GroupMemory::count_blocks(parameters) * sizeof(Block) + get_segment_message_bytes(parameters) +
+         sizeof(PadBatch);
 }
 
 Extension::Extension(Base& base, const Block* delta, size_t batch_count)
@@ -88,21 +96,21 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
   std::vector<Block> tree_keys(parameters_.groups_per_segment * kTreesPerGroup);
   kernels.generate_blocks(
       {public_key_, create_counter(Domain::kTreeKey, iteration_number, first_group_index * kTreesPerGroup)}, tree_keys);
-  BlockArray working_blocks(count_working_blocks(parameters_));
-  TreeGroup trees{.depth = parameters_.tree_depth, .delta = delta_, .step_sums = &working_blocks[group_size]};
-  trees.syndromes = trees.step_sums + group_size / kLeavesPerStepSum;
-  trees.syndrome_choices = trees.syndromes + get_syndrome_count(trees.depth) * kTreesPerGroup;
+  GroupMemory memory(parameters_);
   Secret<PadBatch> batch;
 
   Digest transcript = base_.context.hash_fields(Label::kSegment, iteration_number, uint64_t{segment_index});
   Secret<CheckSums> sums{sum_masks(&base_.cots[parameters_.get_mask_offset(segment_index)])};
   for (size_t index = 0; index < parameters_.groups_per_segment; ++index) {
     const size_t group_index = first_group_index + index;
-    const bool is_refill = group_index < parameters_.get_base_group_count();
+    TreeGroup trees = memory.get_trees();
+    trees.delta = delta_;
     trees.keys = &tree_keys[index * kTreesPerGroup];
     trees.cots = &base_.cots[parameters_.get_tree_offset(segment_index) + index * correction_count];
     trees.corrections = &corrections[index * correction_count];
-    trees.leaves = is_refill ? &base_.next_cots[group_index * group_size] : working_blocks.data();
+    if (group_index < parameters_.get_base_group_count()) {
+      trees.leaves = &base_.next_cots[group_index * group_size];
+    }
     expand_group(iteration_index, group_index, trees, batch.value, sink);
 
     const Bytes correction_bytes(reinterpret_cast<const uint8_t*>(trees.corrections), correction_count * sizeof(Block));

@@ -50,6 +50,21 @@ inline size_t get_segment_message_bytes(const Parameters& parameters) {
   return parameters.get_corrections_per_segment() * sizeof(Block);
 }
 
+// The arrays of a TreeGroup that a thread uses for one group after the other.
+class GroupMemory {
+ public:
+  explicit GroupMemory(const Parameters& parameters)
+      : depth_(parameters.tree_depth), blocks_(count_blocks(parameters)) {}
+
+  static size_t count_blocks(const Parameters& parameters);
+  // Without its inputs and corrections.
+  TreeGroup get_trees();
+
+ private:
+  size_t depth_;
+  BlockArray blocks_;
+};
+
 // The memory of one call that writes or reads a segment.
 size_t get_segment_working_bytes(const Parameters& parameters);
 

@@ -44,17 +44,17 @@ Parameters create_minimal_parameters() {
 }
 
 TEST(ExtensionTest, TheSetsHaveThePublishedSizes) {
-  const auto list_sizes = [](std::string_view name) {
-    const Parameters& parameters = *find_published_parameters(name);
+  const auto list_sizes = [](size_t table_mib) {
+    const Parameters& parameters = *find_published_parameters(table_mib);
     const size_t tree_count = parameters.max_segment_count * parameters.groups_per_segment;
     return std::array{tree_count << parameters.tree_depth, parameters.log_dimension, tree_count};
   };
-  EXPECT_THAT(list_sizes("ferret_b9"), ElementsAre(1228800, 16, 2400));
-  EXPECT_THAT(list_sizes("ferret_b10"), ElementsAre(2867200, 17, 2800));
-  EXPECT_THAT(list_sizes("ferret_b11"), ElementsAre(7782400, 18, 3800));
-  EXPECT_THAT(list_sizes("ferret_b12"), ElementsAre(16793600, 19, 4100));
+  EXPECT_THAT(list_sizes(4), ElementsAre(1228800, 16, 2400));
+  EXPECT_THAT(list_sizes(8), ElementsAre(2867200, 17, 2800));
+  EXPECT_THAT(list_sizes(16), ElementsAre(7782400, 18, 3800));
+  EXPECT_THAT(list_sizes(32), ElementsAre(16793600, 19, 4100));
   EXPECT_EQ(list_published_parameters().size(), 4U);
-  EXPECT_EQ(find_published_parameters("test"), nullptr);
+  EXPECT_EQ(find_published_parameters(2), nullptr);
 }
 
 TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {

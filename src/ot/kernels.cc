@@ -136,6 +136,9 @@ CheckSums sum_syndromes(const TreeGroup& trees, const Block& key) {
   return {cot_sum.reduce_sum(), sum_lanes(choice_sum)};
 }
 
+// Copies a 32-bit factor to both words of a half.
+constexpr uint64_t kBothWords = 0x0000000100000001;
+
 // Generates the taps of consecutive rows, as offsets in 64-bit words of the table, and keeps those of the last steps.
 template <typename Vector>
 class TapReader {
@@ -146,7 +149,7 @@ class TapReader {
   HWY_INLINE explicit TapReader(const RowGroup& rows)
       : cipher_(Vector::broadcast_block(rows.matrix.key)),
         first_counter_(rows.matrix.first_counter),
-        tap_mask_(((uint64_t{1} << rows.log_dimension) - 1) * kBothWords) {}
+        tap_mask_(broadcast_index<Vector>(((uint64_t{1} << rows.log_dimension) - 1) * kBothWords)) {}
 
   // Tap j of the row is at j * kStepRowCount, and the step's next row follows it.
   HWY_INLINE const uint32_t* get_offsets(size_t row_index) const {
@@ -163,7 +166,6 @@ class TapReader {
   }
 
  private:
-  static constexpr uint64_t kBothWords = 0x0000000100000001;
   static constexpr size_t kWordCount = 7;
   static constexpr size_t kRowsPerVector = RowGroup::kRowsPerMatrixBlock * Vector::kLaneCount;
   using Step = uint32_t[kTapCount * kStepRowCount];
@@ -182,6 +184,7 @@ class TapReader {
       counters = counters + Vector::broadcast_block({1, 0});
     }
     cipher_.encrypt_vectors(words);
+    const Vector tap_mask = tap_mask_;
     Vector sum = broadcast_index<Vector>(0);
     TWINFER_UNROLL
     for (size_t tap = 0; tap < kTapCount; ++tap) {
@@ -191,9 +194,8 @@ class TapReader {
               ? words[tap]
               : (words[pair].template shift_right<20>() & broadcast_index<Vector>(0xfff * kBothWords)) ^
                     (words[pair + 1].template shift_right<8>() & broadcast_index<Vector>(0xfff000 * kBothWords));
-      const Vector tap_offsets =
-          (bits & broadcast_index<Vector>(tap_mask_)).template shift_left<std::countr_zero(2 * kTreesPerGroup)>();
-      std::memcpy(offsets + tap * kStepRowCount, &tap_offsets, sizeof(tap_offsets));
+      const Vector tap_offsets = (bits & tap_mask).template shift_left<std::countr_zero(2 * kTreesPerGroup)>();
+      tap_offsets.store_words(offsets + tap * kStepRowCount);
       sum = sum ^ tap_offsets;
     }
     return sum.has_zero_word();
@@ -227,7 +229,7 @@ class TapReader {
   HWY_ALIGN Step steps_[kKeptStepCount];
   const Cipher<Vector> cipher_;
   const Block first_counter_;
-  const uint64_t tap_mask_;
+  const Vector tap_mask_;
 };
 
 // Finishes the leaves of consecutive units of rows, and applies the LPN code to them.
@@ -335,41 +337,44 @@ class RowEncoder {
   const size_t half_row_count_;
 };
 
-template <size_t kCount, typename Vector>
-HWY_INLINE void store_low_words(const Vector* vectors, uint32_t* words) {
-  TWINFER_UNROLL
-  for (size_t index = 0; index < kCount; index += 4) {
-    Vector::store_low_words(vectors + index, words + index * Vector::kLaneCount);
-  }
-}
-
-// Hashes kCount vectors of COTs into the OTs of `batch` from `first_index` on.
+// Hashes kCount vectors of COTs into the OTs of `batch` from `first_index` on. `delta_input` is s(delta). The hash's
+// last XOR follows the packing of the words, which leaves a quarter of the vectors.
 template <typename Vector, bool kIsSender, bool kIsWide, size_t kCount>
-HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, Vector delta, Vector (&cots)[kCount], PadBatch& batch,
-                          size_t first_index) {
+HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta_input, const Vector (&cots)[kCount],
+                          PadBatch& batch, size_t first_index) {
   constexpr size_t kPadCount = kIsSender ? 2 : 1;
-  Vector hashes[kPadCount * kCount];
+  Vector inputs[kCount];
+  Vector states[kPadCount * kCount];
   TWINFER_UNROLL
   for (size_t index = 0; index < kCount; ++index) {
-    hashes[index] = cots[index];
+    states[index] = inputs[index] = apply_orthomorphism(cots[index]);
     if constexpr (kIsSender) {
-      hashes[kCount + index] = cots[index] ^ delta;
-    } else {
-      cots[index] = cots[index] & Vector::broadcast_block({1, 0});
+      states[kCount + index] = inputs[index] ^ Vector::broadcast_block(delta_input);
+    } else if (index % 4 == 0) {
+      (Vector::pack_low_words(cots + index) & broadcast_index<Vector>(kBothWords))
+          .store_words(&batch.choices[first_index + index * Vector::kLaneCount]);
     }
   }
-  if constexpr (!kIsSender) {
-    store_low_words<kCount>(cots, &batch.choices[first_index]);
-  }
-  hash_vectors(cipher, hashes);
+  cipher.encrypt_vectors(states);
   for (size_t word_index = 0; word_index < (kIsWide ? batch.word_count : 1); ++word_index) {
+    const uint32_t delta_word = std::bit_cast<std::array<uint32_t, kMaxPadWordCount>>(delta_input)[word_index];
     TWINFER_UNROLL
-    for (size_t choice = 0; choice < kPadCount; ++choice) {
-      store_low_words<kCount>(hashes + choice * kCount, &batch.pads[choice][word_index * kBatchOtCount + first_index]);
+    for (size_t index = 0; index < kCount; index += 4) {
+      const size_t offset = word_index * kBatchOtCount + first_index + index * Vector::kLaneCount;
+      const Vector input_words = Vector::pack_low_words(inputs + index);
+      (Vector::pack_low_words(states + index) ^ input_words).store_words(&batch.pads[0][offset]);
+      if constexpr (kIsSender) {
+        (Vector::pack_low_words(states + kCount + index) ^ input_words ^
+         broadcast_index<Vector>(delta_word * kBothWords))
+            .store_words(&batch.pads[1][offset]);
+      }
     }
     TWINFER_UNROLL
-    for (Vector& hash : hashes) {
-      hash = hash.drop_low_word();
+    for (size_t index = 0; index < kPadCount * kCount; ++index) {
+      states[index] = states[index].drop_low_word();
+      if (index < kCount) {
+        inputs[index] = inputs[index].drop_low_word();
+      }
     }
   }
 }
@@ -409,7 +414,8 @@ class GroupEncoder {
   template <bool kIsWide>
   HWY_NOINLINE HWY_FLATTEN void hash_batch(const PadOutput& pads, size_t batch_index) {
     const Cipher<Vector> cipher(Vector::broadcast_block(pads.keys[batch_index]));
-    const Vector delta = Vector::broadcast_block(kIsSender ? *trees_.delta : Block{});
+    const Block delta = kIsSender ? *trees_.delta : Block{};
+    const Block delta_input{.low = delta.high, .high = delta.high ^ delta.low};
     PadBatch& batch = *pads.batch;
     for (size_t row = 0; row < kBatchRowCount; row += kUnitRowCount) {
       Vector cots[kUnitVectorCount];
@@ -420,7 +426,7 @@ class GroupEncoder {
       if (const size_t next_row = batch_index * kBatchRowCount + row + kUnitRowCount; next_row < row_count_) {
         encoder_.encode_unit(next_row, unit_.value);
       }
-      hash_cots<Vector, kIsSender, kIsWide>(cipher, delta, cots, batch, row * kTreesPerGroup);
+      hash_cots<Vector, kIsSender, kIsWide>(cipher, delta_input, cots, batch, row * kTreesPerGroup);
     }
   }
 

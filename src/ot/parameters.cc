@@ -13,9 +13,9 @@ std::span<const Parameters> list_published_parameters() {
   return kParameters;
 }
 
-const Parameters* find_published_parameters(std::string_view name) {
+const Parameters* find_published_parameters(size_t table_mib) {
   const std::span<const Parameters> sets = list_published_parameters();
-  const auto parameters = std::ranges::find(sets, name, &Parameters::name);
+  const auto parameters = std::ranges::find(sets, table_mib, &Parameters::get_table_mib);
   return parameters == sets.end() ? nullptr : &*parameters;
 }
 

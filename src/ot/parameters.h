@@ -33,6 +33,7 @@ struct Parameters {
 
   // A base holds, in order: the LPN table, one COT per correction, and kBlockBits mask COTs per segment.
   size_t get_table_size() const { return kTreesPerGroup << log_dimension; }
+  size_t get_table_mib() const { return get_table_size() * sizeof(Block) >> 20; }
   size_t get_tree_offset(size_t segment_index) const {
     return get_table_size() + segment_index * get_corrections_per_segment();
   }
@@ -48,8 +49,8 @@ struct Parameters {
 // emp-ot's sets ferret_b12, ferret_b11, ferret_b10 and ferret_b9. Each halves the table of the previous one, and sends
 // almost twice as much.
 std::span<const Parameters> list_published_parameters();
-// Null if no published set has that name.
-const Parameters* find_published_parameters(std::string_view name);
+// Null if no published set has such a table.
+const Parameters* find_published_parameters(size_t table_mib);
 inline const Parameters& get_ferret_b12_parameters() { return list_published_parameters()[0]; }
 inline const Parameters& get_ferret_b11_parameters() { return list_published_parameters()[1]; }
 

@@ -15,20 +15,10 @@ namespace twinfer::ot::HWY_NAMESPACE {
 // Independent vectors per AES round, which cover the round's latency.
 inline constexpr size_t kUnrollCount = 8;
 
-// Replaces each x by AES(s(x)) ^ s(x), which is circular correlation robust.
-template <typename Vector, size_t kCount>
-HWY_INLINE void hash_vectors(const Cipher<Vector>& cipher, Vector (&vectors)[kCount]) {
-  const Vector high_mask = Vector::broadcast_block({0, UINT64_MAX});
-  Vector inputs[kCount];
-  TWINFER_UNROLL
-  for (size_t index = 0; index < kCount; ++index) {
-    vectors[index] = inputs[index] = vectors[index].swap_halves() ^ (vectors[index] & high_mask);
-  }
-  cipher.encrypt_vectors(vectors);
-  TWINFER_UNROLL
-  for (size_t index = 0; index < kCount; ++index) {
-    vectors[index] = vectors[index] ^ inputs[index];
-  }
+// s(high, low) = (high ^ low, high). The hash AES(s(x)) ^ s(x) is circular correlation robust.
+template <typename Vector>
+HWY_INLINE Vector apply_orthomorphism(Vector value) {
+  return value.swap_halves() ^ (value & Vector::broadcast_block({0, UINT64_MAX}));
 }
 
 template <typename Vector>
@@ -131,15 +121,18 @@ class TreeExpansion {
       const Vector step_mask =
           broadcast_index<Vector>(UINT64_MAX).keep_if_equal(broadcast_index<Vector>(first & parent_mask), parent_steps);
       Vector parents[kCount];
+      Vector inputs[kCount];
       Vector children[kCount];
       TWINFER_UNROLL
       for (size_t index = 0; index < kCount; ++index) {
         const Vector node = Vector::load_blocks(left_nodes + index * kTreesPerGroup);
-        children[index] = parents[index] = kIsSender ? node : node ^ (errors[index] & step_mask);
+        parents[index] = kIsSender ? node : node ^ (errors[index] & step_mask);
+        children[index] = inputs[index] = apply_orthomorphism(parents[index]);
       }
-      hash_vectors(cipher_, children);
+      cipher_.encrypt_vectors(children);
       TWINFER_UNROLL
       for (size_t index = 0; index < kCount; ++index) {
+        children[index] = children[index] ^ inputs[index];
         children[index].store_blocks(left_nodes + index * kTreesPerGroup);
         (children[index] ^ parents[index]).store_blocks(right_nodes + index * kTreesPerGroup);
       }

@@ -10,7 +10,7 @@
 
 namespace twinfer::supply {
 
-// The only other value that a configuration selects is ferret_b11. The pointers' targets are static.
+// A session may take a set with a smaller table, which needs less memory. The pointers' targets are static.
 struct GenerationParameters {
   const ot::Parameters* ot = &ot::get_ferret_b12_parameters();
   const lattice::Parameters* lattice = &lattice::kStandardParameters;

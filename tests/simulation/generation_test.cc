@@ -146,9 +146,10 @@ TEST_F(GenerationTest, ServersInDifferentModesStartNoSession) {
   }
 }
 
-TEST_F(GenerationTest, ASessionTakesTheSmallLpnTableIfOneServerAsks) {
+TEST_F(GenerationTest, ASessionTakesTheSmallerOfTheLpnTablesThatItsServersAskFor) {
   start_simulation();
-  get_node(1).config.small_lpn_table = true;
+  get_node(0).config.lpn_table_mib = 8;
+  get_node(1).config.lpn_table_mib = 4;
   const auto byte_count = std::make_shared<size_t>();
   simulation_->get_environment().edit_payload = [byte_count](const std::string&, const std::string& header,
                                                              MutableBytes payload) {
@@ -156,11 +157,15 @@ TEST_F(GenerationTest, ASessionTakesTheSmallLpnTableIfOneServerAsks) {
     const auto* job = frame.is_ok() ? std::get_if<pipeline::JobId>(&frame->flow) : nullptr;
     *byte_count += job != nullptr && job->kind == JobKind::kOtBootstrap ? payload.size() : 0;
   };
+  simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 0});
   simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 1});
   simulation_->run_for(10s);
   EXPECT_TRUE(get_load(0).is_ready());
-  EXPECT_GE(*byte_count,
-            2 * count_message_bytes(supply::describe_ot_bootstrap_job(ot::get_ferret_b11_parameters()))[0]);
+  const auto count_bootstrap_bytes = [](size_t table_mib) {
+    return 2 * count_message_bytes(supply::describe_ot_bootstrap_job(*ot::find_published_parameters(table_mib)))[0];
+  };
+  EXPECT_GE(*byte_count, count_bootstrap_bytes(4));
+  EXPECT_LT(*byte_count, count_bootstrap_bytes(8));
   EXPECT_EQ(count_failed_checks(0) + count_failed_checks(1), 0);
 }
 

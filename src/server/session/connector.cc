@@ -41,6 +41,10 @@ Status check_hello(const wire::PeerHello& own_hello, const wire::PeerHello& part
       !status.is_ok()) {
     return add_context(status.get_error(), "the partner is incompatible");
   }
+  if (partner_hello.lpn_table_mib() != 0 && ot::find_published_parameters(partner_hello.lpn_table_mib()) == nullptr) {
+    return make_error(ErrorCode::kProtocolViolation, "the partner asks for an unknown LPN table of {} MiB",
+                      partner_hello.lpn_table_mib());
+  }
   return {};
 }
 
@@ -56,6 +60,19 @@ SessionId derive_session_id(const wire::PeerHello& leader_hello, const wire::Pee
   SessionId session_id;
   std::copy_n(digest.begin(), session_id.bytes.size(), session_id.bytes.begin());
   return session_id;
+}
+
+// All sets have the same security target, so a partner gains nothing by its choice.
+const ot::Parameters* select_ot_parameters(const ServerContext& server, const wire::PeerHello& own_hello,
+                                           const wire::PeerHello& partner_hello) {
+  const ot::Parameters* selected = server.generation_parameters.ot;
+  for (const ot::Parameters& parameters : ot::list_published_parameters()) {
+    if (parameters.get_table_mib() == own_hello.lpn_table_mib() ||
+        parameters.get_table_mib() == partner_hello.lpn_table_mib()) {
+      selected = &parameters;
+    }
+  }
+  return selected;
 }
 
 // A partner with protocol version 1 reports no timeout.
@@ -112,7 +129,7 @@ wire::PeerHello Connector::create_hello() {
   hello.set_memory_limit_bytes(server_.get_session_memory_bytes());
   hello.set_data_connection_count(static_cast<uint32_t>(server_.config.peer_connection_count));
   *hello.mutable_evaluation() = server_.evaluation;
-  hello.set_small_lpn_table(server_.config.small_lpn_table);
+  hello.set_lpn_table_mib(static_cast<uint32_t>(server_.config.lpn_table_mib));
   hello.set_process_id(process_id_);
   hello.set_worker_count(static_cast<uint32_t>(server_.workers.get_thread_count()));
   hello.set_session_timeout_us(server_.config.session_timeout / 1us);
@@ -237,7 +254,7 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
        .nonces = {leader_hello.nonce(), follower_hello.nonce()},
        .partner_memory_bytes = message.hello().memory_limit_bytes(),
        .partner_worker_count = message.hello().worker_count(),
-       .small_lpn_table = leader_hello.small_lpn_table() || follower_hello.small_lpn_table(),
+       .ot_parameters = select_ot_parameters(server_, own_hello, message.hello()),
        .data_connection_count = std::max(leader_hello.data_connection_count(), follower_hello.data_connection_count()),
        .min_session_timeout =
            select_lower_timeout(server_.config.session_timeout, message.hello().session_timeout_us()),

@@ -16,7 +16,7 @@ struct Handshake {
   std::array<std::string, 2> nonces;  // By party.
   size_t partner_memory_bytes = 0;
   size_t partner_worker_count = 0;  // 0 if it is unknown.
-  bool small_lpn_table = false;
+  const ot::Parameters* ot_parameters = nullptr;
   size_t data_connection_count = 0;
   // The lower of the two servers' values.
   Duration min_session_timeout = Duration::max();

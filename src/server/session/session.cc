@@ -34,9 +34,7 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       partner_memory_bytes_(handshake.partner_memory_bytes),
       partner_worker_count_(handshake.partner_worker_count > 0 ? handshake.partner_worker_count
                                                                : server.workers.get_thread_count()),
-      generation_parameters_{
-          handshake.small_lpn_table ? &ot::get_ferret_b11_parameters() : server.generation_parameters.ot,
-          server.generation_parameters.lattice},
+      generation_parameters_{handshake.ot_parameters, server.generation_parameters.lattice},
       link_(server, std::move(handshake), create_link_callbacks()),
       engine_(server.loop, server.workers, link_, id_, server.pipeline_options),
       weight_verifier_(server, link_, engine_, [this](const Error& error) { end_session(error); }),

@@ -1,8 +1,11 @@
 #include "supply/two_party_source/ot_stream.h"
 
+#include <spdlog/spdlog.h>
+
 namespace twinfer::supply {
 
 OtStream::OtStream(OtStreamContext context) : context_(std::move(context)) {
+  spdlog::info("the session generates OTs with {}", context_.parameters.name);
   context_.loop.post(lifetime_.bind_callback([this] {
     const auto job = std::make_shared<OtBootstrapJob>(context_.parameters, context_.party, context_.random);
     run_job({pipeline::JobKind::kOtBootstrap, context_.session_id.bytes}, get_party_index(context_.party), job, {},
