@@ -150,3 +150,7 @@ neighbours. Both sets have the same security level, so a partner gains nothing b
 
 The price on every machine is a bootstrap of 38 MB instead of 10, and 154 MB per session instead of 20 plus 21 per order.
 Both bases of a direction stay allocated, so that no bundle faults huge pages in.
+
+## The second kernels
+
+They check [syndromes](ot-syndrome-check.md), and serve [four parameter sets](lpn-set-choice.md).

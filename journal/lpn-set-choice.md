@@ -1,0 +1,78 @@
+# Choosing the LPN parameter set
+
+## Problem
+
+An OT reads 160 bytes from random rows of the LPN table. The default table had 32 MiB, as large as the L3 cache of the machines
+that we measure on, and a session has two. So an OT got slower as cores were added, and a server chose the only other set by
+whether it had AVX-512.
+
+## The published sets
+
+CPU time per OT and server in ns, from `ot_benchmark` on an otherwise idle 32-core Zen 3 VM (family 25). Medians of three runs,
+with syndromes and before the kernels' last changes. A server's threads share its tables.
+
+| Set | Table | Bits per OT | 1 thread | 1 server of 4 | 6 servers of 4 | 2 servers of 14 |
+|---|---|---|---|---|---|---|
+| `ferret_b12` | 32 MiB | 0.39 | 14.7 | 16.4 | 52.8 | 30.8 |
+| `ferret_b11` | 16 MiB | 0.72 | 11.8 | 14.9 | 30.5 | 20.3 |
+| `ferret_b10` | 8 MiB | 1.32 | 10.2 | 11.0 | 17.0 | 17.0 |
+| `ferret_b9` | 4 MiB | 2.42 | 9.8 | 10.6 | 14.6 | 15.4 |
+
+We ran emp-ot's `tools/lpn_security.py` at 4bef52e with each set's `N`, `k` and `t`. It reproduces that project's table. In bits,
+over GF(2):
+
+| Set | XFL | WXL | Sparse WXL | Restricted ISD |
+|---|---|---|---|---|
+| `ferret_b12` | 170.5 | 170.1 | **142.7** | 147.9 |
+| `ferret_b11` | 166.6 | 166.6 | **142.7** | 147.0 |
+| `ferret_b10` | 177.9 | 164.8 | **141.3** | 149.8 |
+| `ferret_b9` | 175.1 | 164.7 | **144.0** | 150.7 |
+
+We did not rerun the generic estimator for the two new sets. emp-ot reports higher costs for all of its attacks.
+
+## How a session chooses
+
+| Option | Outcome |
+|---|---|
+| By instruction set, as before | It gave family 25 with AVX-512 the largest table, and ignored the link |
+| By the L3 size | Zen 3 and Zen 5 both report 32 MiB, and a VM cannot see who shares it |
+| Timing one table on an idle server | It understates the large tables: the first column above is within 1.5 times, and the third within 3.6. Not built |
+| **Timing four tables in turn, on all workers** | Chosen. Four tables stand for the other direction, the bundles and other tenants, and take less memory than the largest bases |
+| Switching between bundles, by the measured time of real tasks | It would follow the neighbours. A larger table needs a conversion iteration, each order would name its set, and memory would be reserved for the largest. Not built |
+
+A server takes the set with the least time per OT at the busier of its cores and its link. Beside an OT, a scan sends 3.2 bits
+each way and computes 1.25 times as long as an OT with the smallest table. The session takes the smaller of both servers'
+tables, since the slower server limits the pair. The measurement is in the command and not in `Server`, so the simulator stays
+deterministic. It reads the threads' CPU clocks, so that other processes on the same cores change only the cache's state.
+
+The choice maximises scans per second, and not the bill: 13 MB more each way cost more than the saved CPU time at usual prices.
+`lpn_table_mib` overrides it.
+
+## Codes that lost
+
+The design study measured these in its prototype, on a loaded Zen 5, in ns per OT and server.
+
+| Code, with syndromes | Table | Bits per OT | 1 thread | 32 threads | 1 thread, AVX2 | Basis |
+|---|---|---|---|---|---|---|
+| `ferret_b12` | 32 MiB | 0.39 | 5.7 | 21 | 7.7 | Published |
+| `ferret_b11` | 16 MiB | 0.72 | 5.1 | 8.8 | 7.6 | Published |
+| `ferret_b9` | 4 MiB | 2.43 | 4.8 | 6.3 to 8.2 | 8.6 | Published |
+| Window code | 8 MiB | 0.39 | 3.8 | 4.5 to 5.5 | 6.5 | New, 138 bits by our estimate |
+| Window code with the sizes of `ferret_b11` | 4 MiB | 0.72 | 3.4 | 3.8 to 5.1 | 6.1 | New |
+| Window code with one instance per lane | 32 MiB | 0.39 | 3.5 | 4.2 to 6.2 | 5.9 | New |
+| Its arithmetic alone, with a table in L1 | 4 KiB | | 2.8 | 3.6 to 4.1 | 5.6 | None |
+
+The *window code* reads two new runs of 128 bytes per 8 OTs, and takes twelve further taps from the runs of the last 56 rows, in
+a ring buffer. That is 44 bytes per OT instead of 160. No attack that the study tried was much cheaper than on the uniform code.
+But it has no reduction to it, and a second search already found a smaller variable set than the first (0.65 `k` against
+0.67 `k`). A break would be silent and would expose past scans, for under a fifth of the bill. It stays out of the product.
+
+| Other option of the study | Why it lost |
+|---|---|
+| Quasi-cyclic lifts | Folding by 8 leaves 116 bits, and by 512 leaves 63 |
+| The uniform matrix, sliced, tiled or sorted | Slices that fit L2 need 80 loads per OT, and a 512 KiB tile still reads 91 bytes (formula) |
+| Sparse LPN over GF(16) | 4 MiB and 0.86 bits, but the loads of `ferret_b9` and 10 products per row. Not built |
+| libOTe's Turbo SPIN | 6.3 ns for the sender without a check, and 32 MiB per thread. Its noise assumes a distance of 0.25, and 0.10 is proved |
+| The same with stationary noise | 4.5 ns, on codes that its authors call heuristic |
+| Block-accumulate and expand-accumulate codes | 5.8 times slower than SPIN, and libOTe withdrew one such set |
+| SoftSpokenOT | 31 bits per OT: 149 MB each way for 77M OTs |
