@@ -10,7 +10,8 @@ Result<std::shared_ptr<const supply::SuppliedModel>> create_planned_model(const 
   model::ModelShare share{
       .version = std::make_shared<model::ModelVersion>(model::ModelVersion{.manifest = compiled.manifest})};
   for (const model::NodeParameters& node : compiled.parameters) {
-    share.parameters.push_back({RingArray::copy_from(node.weights), RingArray::copy_from(node.bias)});
+    share.parameters.push_back({RingArray::copy_from(node.weights), RingArray::copy_from(node.bias),
+                                RingArray::copy_from(node.high_weights), RingArray::copy_from(node.high_bias)});
   }
   const LinkProfile link =
       config::create_link_profile(hardware.round_trip_ms, hardware.bandwidth_mbit_s, hardware.latency_target_s);
