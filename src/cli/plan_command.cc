@@ -51,8 +51,8 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const double running_bytes = running_count * (model.tiled->scan_memory_bytes + bundle_bytes) +
                                2 * (mask_bytes + model.cost.order_memory_bytes);
   const size_t source_bytes = model.generation == nullptr ? 0 : supply::get_generation_memory_bytes({}, {});
-  const double session_bytes =
-      model.served->byte_count + source_bytes + pool_bytes + std::max(pool_bytes, running_bytes);
+  const double session_bytes = model.served->byte_count + model.served->loaded_bytes + source_bytes + pool_bytes +
+                               std::max(pool_bytes, running_bytes);
   return server::get_needed_memory_limit(static_cast<size_t>(session_bytes), 0);
 }
 

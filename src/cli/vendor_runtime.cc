@@ -9,9 +9,16 @@ namespace {
 
 constexpr size_t kMaxVendorIoThreadCount = 4;
 
-void print_failures(const client::ServerReport& report) {
+void print_warnings(const client::ServerReport& report) {
   for (const Error& failure : report.failures) {
     fmt::print(stderr, "warning: {}\n", failure.message);
+  }
+  if (const auto& shortage = report.placement_shortage) {
+    fmt::print(stderr,
+               "warning: the active models need {} MiB, and {} usable pairs have {} MiB for them; these models do not "
+               "fit, so their scans can be late: {}; add pairs, raise memory_limit_mib or retire a model\n",
+               shortage->needed_bytes() >> 20, shortage->pair_count(), shortage->capacity_bytes() >> 20,
+               fmt::join(shortage->model_names(), ", "));
   }
 }
 
@@ -55,9 +62,9 @@ Result<T> VendorRuntime::wait_for_result(Start start) {
   progress_timer_.cancel_callbacks();
   if (result.is_ok()) {
     if constexpr (std::is_same_v<T, client::ModelListing>) {
-      print_failures(result->report);
+      print_warnings(result->report);
     } else {
-      print_failures(*result);
+      print_warnings(*result);
     }
   }
   return result;

@@ -226,10 +226,11 @@ void CanaryMonitor::send_extra_canaries(VersionState& state) {
     // A first check needs no budget, which only scans refill. It has one result per pair and version.
     const bool is_first_check =
         checked_pair_ids_ && !checked_pair_ids_->contains(channel->get_pair().id) && !pair.has_result;
+    const bool is_host = client_.get_placements().is_host(channel->get_pair().id, *state.version);
     if (!channel->is_ready()) {
       pair.needs_check = true;  // A new session opens a new weight mask.
     } else if (pair.needs_check && !pair.has_open_canary && (!pair.is_denied || needs_second_result) &&
-               now >= pair.next_check_time && (is_first_check || extra_canary_budget_ > 0) &&
+               now >= pair.next_check_time && (is_first_check || (extra_canary_budget_ > 0 && is_host)) &&
                now - state.last_scan_time <= kMaxInterval) {
       extra_canary_budget_ -= is_first_check ? 0 : 1;
       send_canary(state, channel->get_pair().id);

@@ -144,7 +144,12 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
-    resolver_.handle_answer({&channel, party}, response.model_answer(), payload);
+    const wire::ModelAnswer& answer = response.model_answer();
+    resolver_.handle_answer({&channel, party}, answer, payload);
+    if (answer.has_placement() && resolver_.find_owner(answer.query().model_name())) {
+      placements_.set_placement(answer.query().model_name(),
+                                {answer.placement().pair_ids().begin(), answer.placement().pair_ids().end()});
+    }
   }
   if (response.has_load() && !requests_.empty()) {
     request_routing();
@@ -238,8 +243,26 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
                 /*is_refused=*/true);
 }
 
-void Client::run_periodic_checks() {
+// A request that runs on a responsive pair does not wait.
+Duration Client::get_wait_time(const PendingRequest& pending) const {
+  const bool is_running = std::ranges::any_of(pending.attempts, [](const auto& entry) {
+    return entry.second->is_accepted() && !entry.second->get_channel().is_stalled();
+  });
+  return is_running ? Duration::zero() : loop_.get_time() - pending.submission_time;
+}
+
+void Client::update_channels() {
+  for (const auto& [index, pending] : requests_) {
+    if (!pending.request.pair_id) {
+      placements_.count_request(*pending.request.version, get_wait_time(pending));
+    }
+  }
+  pool_.set_required_channels(placements_.take_required_channels());
   pool_.update_channels(requests_.size(), needs_all_pairs_ || resolver_.needs_more_pairs());
+}
+
+void Client::run_periodic_checks() {
+  update_channels();
   report_pending_versions();
   resolver_.advance_queries();
   for (auto next = requests_.begin(); next != requests_.end();) {
@@ -355,8 +378,10 @@ bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
   const PendingRequest& pending = requests_.at(index);
   const TimePoint now = loop_.get_time();
   const auto retry_time = pending.earliest_retry_times.find(pair_id);
-  const bool is_allowed = pending.request.pair_id ? pending.request.pair_id == pair_id
-                                                  : !checked_pair_ids_ || checked_pair_ids_->contains(pair_id);
+  const bool is_allowed = pending.request.pair_id
+                              ? pending.request.pair_id == pair_id
+                              : (!checked_pair_ids_ || checked_pair_ids_->contains(pair_id)) &&
+                                    placements_.is_eligible(pair_id, *pending.request.version, get_wait_time(pending));
   return now < pending.deadline && is_allowed &&
          (retry_time == pending.earliest_retry_times.end() || retry_time->second <= now);
 }

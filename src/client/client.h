@@ -15,6 +15,7 @@
 #include "client/fleet_reporter.h"
 #include "client/model_resolver.h"
 #include "client/pair_pool.h"
+#include "client/placement_tracker.h"
 
 namespace twinfer::client {
 
@@ -102,6 +103,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // Applies the denial of a canary to the waiting requests of its version, as if that pair had denied each of them.
   void deny_waiting_requests(ModelVersionId version_id, PairId pair_id, const Error& denial);
   const PairPool& get_pair_pool() const { return pool_; }
+  const PlacementTracker& get_placements() const { return placements_; }
 
   // Finds `version_id`, or else the active version of `name`. Call it for each request: the answer comes from a cache
   // that follows activations.
@@ -183,6 +185,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void start_attempt(RequestIndex index, PairId pair_id, const admission::AttemptClass& attempt_class) override;
 
   void run_periodic_checks();
+  Duration get_wait_time(const PendingRequest& pending) const;
+  void update_channels();
   void report_pending_versions();
   // Requests that are submitted in one task are routed together.
   void request_routing();
@@ -203,6 +207,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   RandomSource& random_;
   const ClientOptions options_;
   PairPool pool_;
+  PlacementTracker placements_{loop_, pool_};
   FleetReporter reporter_{pool_, options_.get_day};
   ModelResolver resolver_;
   admission::Router router_;

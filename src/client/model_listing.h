@@ -16,6 +16,7 @@ struct ServerReport {
   std::array<size_t, 2> server_counts{};  // By party.
   std::vector<Error> failures;            // Each names its server.
   size_t retaining_server_count = 0;      // After a retirement: the servers that still hold the share.
+  std::optional<wire::PlacementShortage> placement_shortage;  // After an activation.
 };
 
 struct VersionStatus {

@@ -73,6 +73,11 @@ void PairPool::update_channels(size_t request_count, bool needs_all_pairs) {
     channel->maintain_connections();
   }
   const size_t unready_count = replace_unready_channels();
+  for (const RequiredChannels& requirement : requirements_) {
+    for (size_t count = count_serving_channels(requirement.pair_ids);
+         count < requirement.count && open_random_channel(&requirement.pair_ids); ++count) {
+    }
+  }
 
   const size_t target_count = needs_all_pairs
                                   ? pairs_.size()
@@ -100,6 +105,31 @@ void PairPool::update_channels(size_t request_count, bool needs_all_pairs) {
     }
     retire_channel(channel->get_pair().id);
   }
+}
+
+const PairChannel* PairPool::find_channel(PairId pair_id) const {
+  const auto entry = channels_.find(pair_id);
+  return entry == channels_.end() ? nullptr : entry->second.get();
+}
+
+bool PairPool::may_serve(PairId pair_id) const {
+  const PairChannel* channel = find_channel(pair_id);
+  if (channel == nullptr) {
+    return pairs_.contains(pair_id);
+  }
+  const Duration delay = channel->has_failed() ? kFailedReplacementDelay : kUnreadyReplacementDelay;
+  return loop_.get_time() - channel->get_last_ready_time() < delay || channel->is_handshaking();
+}
+
+size_t PairPool::count_serving_channels(const std::set<PairId>& pair_ids) const {
+  return std::ranges::count_if(pair_ids,
+                               [this](PairId pair_id) { return channels_.contains(pair_id) && may_serve(pair_id); });
+}
+
+bool PairPool::is_required(PairId pair_id) const {
+  return std::ranges::any_of(requirements_, [&](const RequiredChannels& requirement) {
+    return requirement.pair_ids.contains(pair_id) && count_serving_channels(requirement.pair_ids) <= requirement.count;
+  });
 }
 
 std::vector<PairChannel*> PairPool::get_channels() const {
@@ -152,15 +182,19 @@ Error PairPool::describe_unavailability() const {
   return make_error(ErrorCode::kUnavailable, "no pair is available{}", cause ? ": " + cause->message : "");
 }
 
-void PairPool::open_random_channel() {
+bool PairPool::open_random_channel(const std::set<PairId>* pair_ids) {
   std::vector<const config::PairEntry*> candidates;
   for (const auto& [pair_id, pair] : pairs_) {
-    if (!channels_.contains(pair_id)) {
+    if (!channels_.contains(pair_id) && (pair_ids == nullptr || pair_ids->contains(pair_id))) {
       candidates.push_back(&pair);
     }
   }
+  if (candidates.empty()) {
+    return false;
+  }
   const config::PairEntry& pair = *candidates[random_.generate_uint64() % candidates.size()];
   channels_.emplace(pair.id, std::make_unique<PairChannel>(loop_, network_, random_, pair, observer_));
+  return true;
 }
 
 void PairPool::retire_channel(PairId pair_id) {
@@ -169,14 +203,10 @@ void PairPool::retire_channel(PairId pair_id) {
 
 size_t PairPool::replace_unready_channels() {
   std::vector<PairChannel*> unready_channels = get_channels();
-  std::erase_if(unready_channels, [now = loop_.get_time()](const PairChannel* channel) {
-    const Duration delay = channel->has_failed() ? kFailedReplacementDelay : kUnreadyReplacementDelay;
-    return now - channel->get_last_ready_time() < delay || channel->is_handshaking();
-  });
+  std::erase_if(unready_channels, [this](const PairChannel* channel) { return may_serve(channel->get_pair().id); });
   std::ranges::stable_sort(unready_channels, {}, &PairChannel::get_last_ready_time);
   for (; unready_channels.size() > kMinPairCount; unready_channels.pop_back()) {
-    if (channels_.size() < pairs_.size()) {
-      open_random_channel();
+    if (!is_required(unready_channels.back()->get_pair().id) && open_random_channel()) {
       retire_channel(unready_channels.back()->get_pair().id);
     }
   }
@@ -192,7 +222,7 @@ PairChannel* PairPool::find_costliest_idle_channel() const {
     states.push_back(channel->get_state(last_version_id_));
   }
   const auto is_removable = [&](size_t index) {
-    return channels[index]->get_attempt_count() == 0 &&
+    return channels[index]->get_attempt_count() == 0 && !is_required(channels[index]->get_pair().id) &&
            std::ranges::none_of(retained_version_ids_,
                                 [&](ModelVersionId id) { return channels[index]->has_loaded_version(id); });
   };

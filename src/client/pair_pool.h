@@ -3,7 +3,7 @@
 // The pool is a random subset of the fleet whose size follows the client's own demand, so a client's connections do
 // not grow with the fleet, and one busy client can still reach every pair. While it has requests, the
 // costliest unused pair is exchanged for another. An unready pair gets a substitute and stays connected, so that its
-// load returns when it recovers.
+// load returns when it recovers. It also covers the pairs of each model in use that is not on all of them.
 #pragma once
 
 #include <map>
@@ -14,6 +14,12 @@
 #include "client/pair_channel.h"
 
 namespace twinfer::client {
+
+// The pool has `count` pairs of `pair_ids` that may serve, or else all of them.
+struct RequiredChannels {
+  std::set<PairId> pair_ids;
+  size_t count = 0;
+};
 
 class PairPool {
  public:
@@ -34,6 +40,7 @@ class PairPool {
   std::set<PairId> list_pair_ids() const;
   // A channel to a pair that has one of these versions is not closed for its cost, since other pairs may lack it.
   void set_retained_versions(std::set<ModelVersionId> version_ids) { retained_version_ids_ = std::move(version_ids); }
+  void set_required_channels(std::vector<RequiredChannels> requirements) { requirements_ = std::move(requirements); }
 
   // Checks the channels' timeouts, and opens and closes channels. Called periodically, never from an Observer.
   void update_channels(size_t request_count, bool needs_all_pairs);
@@ -42,6 +49,9 @@ class PairPool {
 
   // Requires that get_channels() has the pair.
   PairChannel& get_channel(PairId pair_id) const { return *channels_.at(pair_id); }
+  const PairChannel* find_channel(PairId pair_id) const;
+  // False if the pair is not in the fleet, or has been unready for long enough to get a substitute.
+  bool may_serve(PairId pair_id) const;
   // The channels that may take new work, ready or not.
   std::vector<PairChannel*> get_channels() const;
   std::vector<std::pair<PairChannel*, Party>> list_reachable_servers() const;
@@ -51,7 +61,10 @@ class PairPool {
 
  private:
   void update_fleet();
-  void open_random_channel();
+  // Of `pair_ids`, unless that is null. Returns false if all of them have a channel.
+  bool open_random_channel(const std::set<PairId>* pair_ids = nullptr);
+  size_t count_serving_channels(const std::set<PairId>& pair_ids) const;
+  bool is_required(PairId pair_id) const;
   void retire_channel(PairId pair_id);
   // Returns the number of unready channels that stay open, which is at most kMinPairCount.
   size_t replace_unready_channels();
@@ -65,6 +78,7 @@ class PairPool {
   std::set<PairId> excluded_pair_ids_;
   std::map<PairId, config::PairEntry> pairs_;  // Listed and not excluded.
   std::set<ModelVersionId> retained_version_ids_;
+  std::vector<RequiredChannels> requirements_;
   std::map<PairId, std::unique_ptr<PairChannel>> channels_;
   std::vector<std::unique_ptr<PairChannel>> retired_channels_;  // Closed once their attempts have ended.
   ModelVersionId last_version_id_;

@@ -227,6 +227,7 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
 void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId version_id,
                                    Callback<void(bool)> on_done) {
   lacks_bundles_.assign(call_.get_servers().size(), std::nullopt);
+  unplaced_indexes_.clear();
   loop_.post_after(kPreparationTimeout, call_timer_.bind_callback([this] { call_.finish_open_servers(); }));
   call_.call_servers([=, this](Server& server) { poll_preparation(server, version_id); },
                      [this, on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
@@ -244,7 +245,9 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   request.set_version_id_to_prepare(version_id.to_bytes());
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
     // A pair may serve nothing for a moment, in an overload or a short outage, so its previous answer stays.
-    if (!response.serves_no_version()) {
+    if (response.is_unplaced()) {
+      unplaced_indexes_.insert(server.index);
+    } else if (!response.serves_no_version()) {
       lacks_bundles_[server.index] = response.lacks_bundles();
     }
     const bool has_any_bundle = std::ranges::count(lacks_bundles_, std::optional(false)) > 0;
@@ -257,7 +260,8 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
     }
     const size_t open_count =
         std::ranges::count_if(call_.get_servers(), [](const Server& entry) { return entry.link != nullptr; });
-    if (open_count * kPairsPerUnpreparedPair <= call_.get_servers().size() / 2 && has_any_bundle) {
+    if (open_count * kPairsPerUnpreparedPair + unplaced_indexes_.size() <= call_.get_servers().size() / 2 &&
+        has_any_bundle) {
       call_.finish_open_servers();
     }
   });
@@ -282,6 +286,12 @@ void Publisher::propose_change(const Baseline& baseline, const model::LifecycleR
         return std::ranges::count(server.inventory.versions(), record.version_id.to_bytes(),
                                   &wire::StoredVersion::version_id) > 0;
       });
+    }
+    for (const Server& server : call_.get_servers()) {
+      if (report.is_ok() && record.kind == model::RecordKind::kActivation &&
+          server.inventory.has_placement_shortage()) {
+        report->placement_shortage = server.inventory.placement_shortage();
+      }
     }
     on_done(std::move(report));
   };

@@ -83,6 +83,7 @@ class Publisher {
   std::vector<UploadState> uploads_;  // By server index.
   // By server index: the last answer of a leader whose pair serves any version.
   std::vector<std::optional<bool>> lacks_bundles_;
+  std::set<size_t> unplaced_indexes_;      // Of the leaders that need not prepare the activation.
   std::set<std::string> skipped_records_;  // Of the renewal: the descriptions of revoked records.
   Lifetime call_timer_;
   Lifetime lifetime_;

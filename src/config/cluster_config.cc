@@ -131,6 +131,9 @@ class ClusterParser {
     }
     PairEntry& pair = cluster_.pairs.emplace_back(PairEntry{static_cast<uint32_t>(id)});
     table.read_boolean("draining", pair.is_draining);
+    if (table.has_key("failure_domain")) {
+      pair.failure_domain = table.read_string("failure_domain");
+    }
     for (const size_t party_index : {0, 1}) {
       const std::string key = fmt::format("party{}", party_index);
       if (!table.has_key(key)) {

@@ -20,7 +20,8 @@ struct PairEntry {
   uint32_t id = 0;
   // By party index. Loading guarantees that no organisation runs both a party 0 and a party 1, in any pairs.
   std::array<Endpoint, 2> servers;
-  bool is_draining = false;  // Its servers refuse new attempts.
+  bool is_draining = false;    // Its servers refuse new attempts.
+  std::string failure_domain;  // Shared by pairs that can fail together. Only the placement uses it.
 };
 
 struct DealerEntry {

@@ -15,24 +15,34 @@ Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare
       plan->memory_bytes + pipeline::bound_graph_memory(*plan, limits.options, limits.max_byte_count);
   TWINFER_RETURN_IF_ERROR(protocol::check_plan_memory(plan_bytes, limits.max_byte_count));
   auto party_model = std::make_shared<const protocol::PartyModel>(plan, std::move(share.parameters));
-  const size_t byte_count = party_model->get_share_bytes() + plan_bytes;
-  return std::make_shared<const ServedModel>(ServedModel{share.version, std::move(plan), std::move(party_model),
-                                                         byte_count, limits.max_byte_count - plan_bytes});
+  const StoredModel stored{.version = share.version,
+                           .plan = plan,
+                           .byte_count = plan->memory_bytes,
+                           .loaded_bytes = party_model->get_share_bytes() + plan_bytes - plan->memory_bytes,
+                           .max_schedule_bytes = limits.max_byte_count - plan_bytes};
+  return std::make_shared<const ServedModel>(ServedModel{stored, std::move(party_model)});
 }
 
-std::shared_ptr<const ServedModel> ModelCatalog::find_version(ModelVersionId version_id) const {
+std::shared_ptr<const StoredModel> create_stored_model(const std::shared_ptr<const ServedModel>& served,
+                                                       const SupplyMeasurement& measure_supply) {
+  auto stored = std::make_shared<StoredModel>(static_cast<const StoredModel&>(*served));
+  stored->supply_memory = measure_supply(served);
+  return stored;
+}
+
+std::shared_ptr<const StoredModel> ModelCatalog::find_version(ModelVersionId version_id) const {
   const auto entry = versions_.find(version_id);
   return entry == versions_.end() ? nullptr : entry->second;
 }
 
-std::shared_ptr<const ServedModel> ModelCatalog::find_active_version(const std::string& name) const {
+std::shared_ptr<const StoredModel> ModelCatalog::find_active_version(const std::string& name) const {
   const model::VerifiedRecord* activation = records_.find_activation(name);
   auto model = activation == nullptr ? nullptr : find_version(activation->version_id);
   return model && model->version->manifest.name == name && find_retirement(*model->version) == nullptr ? model
                                                                                                        : nullptr;
 }
 
-bool ModelCatalog::is_active(const ServedModel& model) const {
+bool ModelCatalog::is_active(const StoredModel& model) const {
   const auto active_model = find_active_version(model.version->manifest.name);
   return active_model && active_model->version->id == model.version->id;
 }
@@ -80,7 +90,7 @@ Status ModelCatalog::check_caught_up() const {
 
 void ModelCatalog::add_change_listener(Callback<void()> listener) { listeners_.push_back(std::move(listener)); }
 
-void ModelCatalog::add_version(std::shared_ptr<const ServedModel> model) {
+void ModelCatalog::add_version(std::shared_ptr<const StoredModel> model) {
   const ModelVersionId version_id = model->version->id;
   if (versions_.emplace(version_id, std::move(model)).second) {
     notify_listeners();

@@ -1,4 +1,4 @@
-// The model versions that this server can serve now, in memory. ModelStore fills it from the disk.
+// The model versions that this server can load and serve now. ModelStore fills it from the disk.
 #pragma once
 
 #include <functional>
@@ -18,13 +18,34 @@
 
 namespace twinfer::model_store {
 
-// A version whose share is complete, verified and prepared. Immutable. A holder keeps it alive after retirement.
-struct ServedModel {
+// What one server needs to serve a loaded version.
+struct SupplyMemory {
+  size_t mask_bytes = 0;
+  size_t bundle_bytes = 0;  // The mean of the two halves.
+  size_t order_bytes = 0;   // While a bundle is generated.
+  size_t scan_bytes = 0;
+  size_t minimum_bytes = 0;  // For one scan from an empty pool.
+};
+
+// A version whose share is complete and verified. Its weights are on the disk. Immutable.
+struct StoredModel {
   std::shared_ptr<const model::ModelVersion> version;  // The id, the manifest and the serialized description.
   std::shared_ptr<const protocol::Plan> plan;
-  std::shared_ptr<const protocol::PartyModel> party_model;
-  size_t byte_count = 0;                 // The share, the plan, and the tile graphs that a session builds from it.
+  size_t byte_count = 0;                 // The plan.
+  size_t loaded_bytes = 0;               // What a session adds: the weights and the tile graphs.
   size_t max_schedule_bytes = SIZE_MAX;  // What PlanLimits leaves for the schedules of a pair's generation.
+  // An error if this server cannot supply the version, which may have been published in the other mode.
+  Result<SupplyMemory> supply_memory = SupplyMemory();
+
+  // What a load and one scan need.
+  size_t get_first_scan_bytes() const {
+    return loaded_bytes + (supply_memory.is_ok() ? supply_memory->minimum_bytes : 0);
+  }
+};
+
+// A version with its weights in memory. A holder keeps it alive after retirement.
+struct ServedModel : StoredModel {
+  std::shared_ptr<const protocol::PartyModel> party_model;
 };
 
 struct PlanLimits {
@@ -37,22 +58,27 @@ struct PlanLimits {
 Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare share, protocol::Mode mode,
                                                                const PlanLimits& limits = {});
 
-using ServedModels = std::vector<std::shared_ptr<const ServedModel>>;
+using StoredModels = std::vector<std::shared_ptr<const StoredModel>>;
 // Decides whether the last of the versions, which is being published, can be served beside the others.
-using ModelCheck = std::function<Status(const ServedModels&)>;
+using ModelCheck = std::function<Status(const StoredModels&)>;
+using SupplyMeasurement = std::function<Result<SupplyMemory>(std::shared_ptr<const ServedModel>)>;
+
+// Drops the weights.
+std::shared_ptr<const StoredModel> create_stored_model(const std::shared_ptr<const ServedModel>& served,
+                                                       const SupplyMeasurement& measure_supply);
 
 // Used on the server's event loop.
 class ModelCatalog {
  public:
   // Null for an unknown or deleted version. A retired version stays while its share is retained.
-  std::shared_ptr<const ServedModel> find_version(ModelVersionId version_id) const;
+  std::shared_ptr<const StoredModel> find_version(ModelVersionId version_id) const;
   // Null if the name has no activation, or if this server does not serve the activated version.
-  std::shared_ptr<const ServedModel> find_active_version(const std::string& name) const;
+  std::shared_ptr<const StoredModel> find_active_version(const std::string& name) const;
   // Null unless `version` is retired.
   const model::VerifiedRecord* find_retirement(const model::ModelVersion& version) const {
     return records_.find_retirement(version.manifest.name, version.id);
   }
-  bool is_active(const ServedModel& model) const;
+  bool is_active(const StoredModel& model) const;
   // For a version that is not served: kUnavailable while the disk is being read, or if the version is activated and its
   // share has yet to be copied, and otherwise kNotFound. `version_id` is empty for a name without an activation.
   ErrorCode classify_missing_version(std::optional<ModelVersionId> version_id) const;
@@ -60,13 +86,12 @@ class ModelCatalog {
   // or because the activated version is retired without force.
   std::set<std::string> list_unserved_names() const;
   const model::RecordSet& get_records() const { return records_; }
-  const std::map<ModelVersionId, std::shared_ptr<const ServedModel>>& get_versions() const { return versions_; }
+  const std::map<ModelVersionId, std::shared_ptr<const StoredModel>>& get_versions() const { return versions_; }
 
   // `listener` runs inside each of the calls below that changes the catalog.
   void add_change_listener(Callback<void()> listener);
 
-  void add_version(std::shared_ptr<const ServedModel> model);
-  void replace_version(const std::shared_ptr<const ServedModel>& model) { versions_.at(model->version->id) = model; }
+  void add_version(std::shared_ptr<const StoredModel> model);
   void remove_version(ModelVersionId version_id);
   // Requires that RecordSet::check_record() returned true.
   void put_record(model::VerifiedRecord record);
@@ -79,7 +104,7 @@ class ModelCatalog {
  private:
   void notify_listeners();
 
-  std::map<ModelVersionId, std::shared_ptr<const ServedModel>> versions_;
+  std::map<ModelVersionId, std::shared_ptr<const StoredModel>> versions_;
   model::RecordSet records_;
   bool is_loaded_ = false;
   bool is_catching_up_ = false;

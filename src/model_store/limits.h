@@ -4,14 +4,15 @@
 #include <cmath>
 #include <functional>
 
+#include "model/model_file.h"
 #include "model_store/catalog.h"
 
 namespace twinfer::model_store {
 
 struct ModelStoreLimits {
-  size_t max_version_count = 32;
-  // Of all share files. A prepared version takes a small multiple of its file's size in memory.
-  size_t max_share_bytes = size_t{2} << 30;
+  size_t max_version_count = 256;
+  // Of one share file, which takes twice its size in memory while it is read. Only the disk limits their sum.
+  size_t max_share_bytes = model::kMaxModelFileBytes;
   size_t max_partial_upload_count = 4;
   // Of retirements, of other records and of registers, each. It does not apply to those of a stored version.
   size_t max_record_count = 4096;
@@ -19,7 +20,8 @@ struct ModelStoreLimits {
   size_t max_forwarded_record_count = 32;  // Queued, of all hospitals.
   protocol::Mode mode = protocol::Mode::kDealer;
   PlanLimits plan;
-  ModelCheck check_model = [](const ServedModels& /*models*/) { return Status(); };
+  SupplyMeasurement measure_supply = [](const auto& /*model*/) { return SupplyMemory(); };
+  ModelCheck check_model = [](const StoredModels& /*models*/) { return Status(); };
   // The present limit for all chunks that are written or read. Called on the event loop.
   std::function<double()> get_transfer_bytes_per_s = [] { return HUGE_VAL; };
 };

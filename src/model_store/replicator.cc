@@ -182,6 +182,7 @@ void ModelReplicator::start_round() {
   }
   const config::Endpoint& source = *sources[random_.generate_uint64() % sources.size()];
   const auto handle_inventory = [this](const wire::VendorResponse& response, Buffer) {
+    on_inventory_(response.inventory());
     store_.request_inventory(
         round_->lifetime.bind_callback([this, offered = response.inventory()](Result<wire::ModelInventory> own) {
           own.is_ok() ? compare_inventories(*own, offered) : fail_round(own.get_error());

@@ -22,6 +22,11 @@ class ModelReplicator {
   ModelReplicator(EventLoop& loop, transport::Network& network, RandomSource& random, const config::NodeConfig& config,
                   ModelStore& store);
 
+  // `listener` gets each inventory that a round has fetched.
+  void set_inventory_listener(Callback<void(const wire::ModelInventory&)> listener) {
+    on_inventory_ = std::move(listener);
+  }
+
  private:
   struct Round {
     std::string source_name;
@@ -68,6 +73,7 @@ class ModelReplicator {
   RandomSource& random_;
   const config::NodeConfig& config_;
   ModelStore& store_;
+  Callback<void(const wire::ModelInventory&)> on_inventory_ = [](const wire::ModelInventory& /*inventory*/) {};
   std::unique_ptr<CatchUp> catch_up_;
   size_t catch_up_count_ = 0;
   std::set<std::string> copied_source_names_;  // Since the start: the servers whose ballots are copied.

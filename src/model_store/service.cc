@@ -48,7 +48,7 @@ void set_value(wire::VendorResponse& response, const Result<wire::ModelInventory
 void set_value(wire::VendorResponse& response, const Result<wire::Vote>& vote) { *response.mutable_vote() = *vote; }
 void set_value(wire::VendorResponse& response, const Status& /*status*/) { response.set_is_record_durable(true); }
 
-Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog& catalog,
+Result<std::shared_ptr<const StoredModel>> find_queried_model(const ModelCatalog& catalog,
                                                               const wire::ModelQuery& query) {
   const std::string& name = query.model_name();
   TWINFER_RETURN_IF_ERROR(model::validate_model_name(name));
@@ -185,6 +185,12 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
     wire::VendorResponse response;
     const bool is_available = store_.get_shares().is_owner(peer.organisation, version_id);
+    if (is_available && !needs_preparation_(version_id)) {
+      response.set_is_prepared(true);
+      response.set_is_unplaced(true);
+      send_response(peer_id, response);
+      return {};
+    }
     const bool is_prepared = is_available && prepare_activation_(version_id);
     // Final, even if the pair serves nothing.
     const bool is_abandoned = !is_prepared && (!is_available || abandon_preparation_(version_id));

@@ -40,6 +40,10 @@ class ModelService {
   void set_idle_check(Callback<bool(ModelVersionId)> serves_no_version) {
     serves_no_version_ = std::move(serves_no_version);
   }
+  // `needs_preparation` returns whether this pair is among those that serve the stored version's model.
+  void set_placement_check(Callback<bool(ModelVersionId)> needs_preparation) {
+    needs_preparation_ = std::move(needs_preparation);
+  }
 
  private:
   struct Peer {
@@ -62,6 +66,7 @@ class ModelService {
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
   Callback<bool(ModelVersionId)> serves_no_version_ = [](ModelVersionId) { return false; };
+  Callback<bool(ModelVersionId)> needs_preparation_ = [](ModelVersionId) { return true; };
 };
 
 struct ModelQueryResponse {

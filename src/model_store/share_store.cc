@@ -68,8 +68,16 @@ void ShareStore::delete_version(ModelVersionId version_id) {
     spdlog::info("deleting the share of retired version {}", version_id.to_hex());
   }
   upload_byte_counts_.erase(version_id);
+  loaded_models_.erase(version_id);
   deleted_version_ids_.insert(version_id);
   catalog_.remove_version(version_id);
+}
+
+void ShareStore::record_file_loss(ModelVersionId version_id, const Error& error) {
+  if (share_byte_counts_.erase(version_id) > 0) {
+    spdlog::error("cannot load version {} until it is copied or published again: {}", version_id.to_hex(),
+                  error.message);
+  }
 }
 
 void ShareStore::verify_stored_share(ModelVersionId version_id) {
@@ -78,12 +86,10 @@ void ShareStore::verify_stored_share(ModelVersionId version_id) {
       [this, version_id](auto& /*on_done*/) {
         if (share_byte_counts_.contains(version_id)) {
           queue_.run_on_disk(
-              [version_id, party = party_](ModelDisk& disk) { return verify_share_file(disk, version_id, party); },
-              [this, version_id](const Status& status) {
-                if (!status.is_ok()) {
-                  spdlog::error("version {} is only in memory until it is copied or published again: {}",
-                                version_id.to_hex(), status.get_error().message);
-                  share_byte_counts_.erase(version_id);
+              [version_id, party = party_](ModelDisk& disk) { return read_share_parameters(disk, version_id, party); },
+              [this, version_id](const Result<model::Parameters>& parameters) {
+                if (!parameters.is_ok()) {
+                  record_file_loss(version_id, parameters.get_error());
                 }
               });
         }
@@ -91,28 +97,53 @@ void ShareStore::verify_stored_share(ModelVersionId version_id) {
       });
 }
 
-void ShareStore::reload_version(ModelVersionId version_id) {
-  queue_.enqueue_operation([](const Status& /*status*/) {},
-                           [this, version_id, corrupt = catalog_.find_version(version_id)](auto& /*on_done*/) {
-                             if (corrupt == nullptr || corrupt != catalog_.find_version(version_id)) {
-                               return Status();
-                             }
-                             queue_.run_on_disk(
-                                 [version_id, party = party_, limits = limits_](ModelDisk& disk) {
-                                   return load_share(disk, get_share_name(version_id), party, limits.mode, limits.plan);
-                                 },
-                                 [this, version_id](const Result<LoadedShare>& share) {
-                                   if (share.is_ok()) {
-                                     catalog_.replace_version(share->model);
-                                     return;
-                                   }
-                                   spdlog::error("not serving version {} until it is copied or published again: {}",
-                                                 version_id.to_hex(), share.get_error().message);
-                                   share_byte_counts_.erase(version_id);
-                                   catalog_.remove_version(version_id);
-                                 });
-                             return Status();
-                           });
+std::shared_ptr<const ServedModel> ShareStore::find_loaded_model(ModelVersionId version_id) const {
+  const auto entry = loaded_models_.find(version_id);
+  return entry == loaded_models_.end() ? nullptr : entry->second.lock();
+}
+
+std::vector<std::shared_ptr<const ServedModel>> ShareStore::list_loaded_models() const {
+  std::vector<std::shared_ptr<const ServedModel>> models;
+  for (const auto& [version_id, entry] : loaded_models_) {
+    if (auto model = entry.lock()) {
+      models.push_back(std::move(model));
+    }
+  }
+  return models;
+}
+
+void ShareStore::load_weights(ModelVersionId version_id,
+                              Callback<void(Result<std::shared_ptr<const ServedModel>>)> on_done) {
+  using ServedResult = Result<std::shared_ptr<const ServedModel>>;
+  if (auto served = find_loaded_model(version_id)) {  // It must not wait for a stalled disk.
+    loop_.post(lifetime_.bind_callback([served, on_done = std::move(on_done)]() mutable { on_done(served); }));
+    return;
+  }
+  queue_.enqueue_operation(std::move(on_done), [=, this](Callback<void(ServedResult)>& on_done) -> Status {
+    const std::shared_ptr<const StoredModel> stored = catalog_.find_version(version_id);
+    if (stored == nullptr) {
+      return make_error(ErrorCode::kUnavailable, "the server has no share of model version {}", version_id.to_hex());
+    }
+    auto read_weights = [stored, version_id, party = party_](ModelDisk& disk) -> ServedResult {
+      TWINFER_ASSIGN_OR_RETURN(model::Parameters parameters, read_share_parameters(disk, version_id, party));
+      auto party_model = std::make_shared<const protocol::PartyModel>(stored->plan, std::move(parameters));
+      return std::make_shared<const ServedModel>(ServedModel{*stored, std::move(party_model)});
+    };
+    queue_.run_on_disk(std::move(read_weights), [=, this, on_done = std::move(on_done)](ServedResult served) mutable {
+      if (served.is_ok()) {
+        loaded_models_[version_id] = *served;
+        on_done(std::move(served));
+        return;
+      }
+      record_file_loss(version_id, served.get_error());
+      // A failed read may succeed later, and the only pair has no server to copy from.
+      if (served.get_error().code != ErrorCode::kIoFailure) {
+        catalog_.remove_version(version_id);
+      }
+      on_done(Error{ErrorCode::kUnavailable, served.get_error().message});
+    });
+    return {};
+  });
 }
 
 Status ShareStore::check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const {
@@ -139,14 +170,14 @@ Status ShareStore::check_capacity(size_t byte_count) const {
     return make_error(ErrorCode::kInvalidArgument, "the share has {} bytes, above the limit of {}", byte_count,
                       model::kMaxModelFileBytes);
   }
-  size_t total_byte_count = byte_count;
-  for (const auto& [stored_id, stored_byte_count] : share_byte_counts_) {
-    total_byte_count += stored_byte_count;
+  if (byte_count > limits_.max_share_bytes) {
+    return make_error(ErrorCode::kResourceExhausted, "the share has {} bytes; the server's memory_limit_mib allows {}",
+                      byte_count, limits_.max_share_bytes);
   }
-  if (share_byte_counts_.size() >= limits_.max_version_count || total_byte_count > limits_.max_share_bytes) {
+  if (share_byte_counts_.size() >= limits_.max_version_count) {
     return append_retention_hint(
-        make_error(ErrorCode::kResourceExhausted, "the server holds at most {} versions and {} bytes; retire a version",
-                   limits_.max_version_count, limits_.max_share_bytes),
+        make_error(ErrorCode::kResourceExhausted, "the server holds at most {} versions; retire a version",
+                   limits_.max_version_count),
         catalog_);
   }
   return {};
@@ -238,15 +269,15 @@ void ShareStore::finish_upload(ModelVersionId version_id, std::optional<std::str
     TWINFER_RETURN_IF_ERROR(check_capacity(upload_byte_counts_[version_id]));
     upload_byte_counts_.erase(version_id);
     const std::string name = get_partial_name(version_id);
-    ServedModels models;
+    StoredModels models;
     for (const auto& [stored_id, model] : catalog_.get_versions()) {
       if (stored_id != version_id) {
         models.push_back(model);
       }
     }
     auto load_and_check = [name, party = party_, limits = limits_, models](ModelDisk& disk) -> Result<LoadedShare> {
-      TWINFER_ASSIGN_OR_RETURN(LoadedShare share, load_share(disk, name, party, limits.mode, limits.plan));
-      ServedModels with_share = models;
+      TWINFER_ASSIGN_OR_RETURN(LoadedShare share, load_share(disk, name, party, limits));
+      StoredModels with_share = models;
       with_share.push_back(share.model);
       TWINFER_RETURN_IF_ERROR(limits.check_model(with_share));
       return share;

@@ -31,9 +31,14 @@ class ShareStore {
   void finish_upload(ModelVersionId version_id, std::optional<std::string> vendor_organisation,
                      ProgressCallback on_done);
 
-  // Replaces a version whose memory may be corrupt by the contents of its file. If that fails too, the version is not
-  // served until it is copied or published again.
-  void reload_version(ModelVersionId version_id);
+  // Reads and verifies the share file, unless a holder of an earlier result still has the weights. A version whose
+  // file is corrupt is not served until it is copied or published again.
+  void load_weights(ModelVersionId version_id, Callback<void(Result<std::shared_ptr<const ServedModel>>)> on_done);
+  // Null unless the weights are in memory.
+  std::shared_ptr<const ServedModel> find_loaded_model(ModelVersionId version_id) const;
+  std::vector<std::shared_ptr<const ServedModel>> list_loaded_models() const;
+  // For weights that have changed in memory: the next load reads the file.
+  void discard_weights(ModelVersionId version_id) { loaded_models_.erase(version_id); }
 
   // Up to model::kUploadChunkBytes of a stored share file.
   void read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done);
@@ -58,8 +63,10 @@ class ShareStore {
   template <typename T>
   Callback<void(Result<T>)> pace_completion(size_t byte_count, Callback<void(Result<T>)> on_done);
   void evict_lru_upload();
-  // If the version's share file is lost or corrupt, lets an upload or a copy replace it. The catalog keeps the version.
+  // The catalog keeps a version whose file fails, since a session may have its weights.
   void verify_stored_share(ModelVersionId version_id);
+  // Lets an upload or a copy replace the file.
+  void record_file_loss(ModelVersionId version_id, const Error& error);
   void commit_share(LoadedShare share, ProgressCallback on_done);
   // With `is_copy`, a retained version passes.
   Status check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const;
@@ -75,6 +82,7 @@ class ShareStore {
   const ModelStoreLimits& limits_;
 
   std::map<ModelVersionId, size_t> share_byte_counts_;
+  std::map<ModelVersionId, std::weak_ptr<const ServedModel>> loaded_models_;
   std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
   std::map<ModelVersionId, TimePoint> upload_activity_times_;
   std::set<ModelVersionId> deleted_version_ids_;  // Their files are still on the disk.

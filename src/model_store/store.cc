@@ -24,22 +24,22 @@ ModelStore::ModelStore(EventLoop& loop, Executor& executor, std::shared_ptr<Mode
 }
 
 void ModelStore::load_contents() {
-  queue_.run_on_disk([party = party_, limits = limits_](
-                         ModelDisk& disk) { return read_store_contents(disk, party, limits.mode, limits.plan); },
-                     [this](Result<StoreContents> contents) {
-                       if (!contents.is_ok()) {
-                         spdlog::error("cannot load the model store: {}", contents.get_error().message);
-                         loop_.post_after(kLoadRetryDelay, lifetime_.bind_callback([this] { load_contents(); }));
-                         return;
-                       }
-                       for (const LoadedShare& share : contents->shares) {
-                         shares_.add_loaded_share(share);
-                       }
-                       records_.add_loaded_records(contents->records, std::move(contents->names));
-                       registers_.add_loaded_states(std::move(contents->registers));
-                       queue_.start_operations();
-                       catalog_.mark_loaded();
-                     });
+  queue_.run_on_disk(
+      [party = party_, limits = limits_](ModelDisk& disk) { return read_store_contents(disk, party, limits); },
+      [this](Result<StoreContents> contents) {
+        if (!contents.is_ok()) {
+          spdlog::error("cannot load the model store: {}", contents.get_error().message);
+          loop_.post_after(kLoadRetryDelay, lifetime_.bind_callback([this] { load_contents(); }));
+          return;
+        }
+        for (const LoadedShare& share : contents->shares) {
+          shares_.add_loaded_share(share);
+        }
+        records_.add_loaded_records(contents->records, std::move(contents->names));
+        registers_.add_loaded_states(std::move(contents->registers));
+        queue_.start_operations();
+        catalog_.mark_loaded();
+      });
 }
 
 wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>& vendor_organisation) const {
@@ -51,6 +51,7 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
   } else {
     registers_.list_states(inventory);
   }
+  extend_inventory_(inventory, vendor_organisation.has_value());
   return inventory;
 }
 

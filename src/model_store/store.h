@@ -21,6 +21,9 @@ class ModelStore {
   RecordStore& get_records() { return records_; }
   RegisterStore& get_registers() { return registers_; }
   void set_catching_up(bool is_catching_up) { catalog_.set_catching_up(is_catching_up); }
+  void set_inventory_extension(std::function<void(wire::ModelInventory&, bool is_for_vendor)> extend_inventory) {
+    extend_inventory_ = std::move(extend_inventory);
+  }
 
   // The current state, and the state after all earlier operations.
   // For a vendor, they omit the restrictions of other organisations.
@@ -39,6 +42,7 @@ class ModelStore {
   ShareStore shares_;
   RecordStore records_;
   RegisterStore registers_;
+  std::function<void(wire::ModelInventory&, bool)> extend_inventory_ = [](wire::ModelInventory&, bool) {};
   Lifetime lifetime_;
 };
 

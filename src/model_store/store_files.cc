@@ -87,24 +87,23 @@ std::string encode_ballot_file(const wire::RegisterState& state) {
   return encode_checksummed_file(kBallotFormat, state.SerializeAsString());
 }
 
-Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, protocol::Mode mode,
-                               const PlanLimits& limits) {
+Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, const ModelStoreLimits& limits) {
   TWINFER_ASSIGN_OR_RETURN(auto file, read_share_file(disk, name, party));
-  TWINFER_ASSIGN_OR_RETURN(auto model, create_served_model(std::move(file.first), mode, limits));
-  return LoadedShare{std::move(model), file.second};
+  TWINFER_ASSIGN_OR_RETURN(const auto served, create_served_model(std::move(file.first), limits.mode, limits.plan));
+  return LoadedShare{create_stored_model(served, limits.measure_supply), file.second};
 }
 
-Status verify_share_file(ModelDisk& disk, ModelVersionId version_id, Party party) {
-  const auto file = read_share_file(disk, get_share_name(version_id), party);
-  return file.is_ok() ? Status() : file.get_error();
+Result<model::Parameters> read_share_parameters(ModelDisk& disk, ModelVersionId version_id, Party party) {
+  TWINFER_ASSIGN_OR_RETURN(auto file, read_share_file(disk, get_share_name(version_id), party));
+  return std::move(file.first.parameters);
 }
 
-Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, protocol::Mode mode, const PlanLimits& limits) {
+Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, const ModelStoreLimits& limits) {
   TWINFER_ASSIGN_OR_RETURN(const auto sizes, disk.list_files());
   StoreContents contents;
   for (const auto& [name, size] : sizes) {
     if (name.ends_with(".share")) {
-      if (Result<LoadedShare> share = load_share(disk, name, party, mode, limits); share.is_ok()) {
+      if (Result<LoadedShare> share = load_share(disk, name, party, limits); share.is_ok()) {
         contents.shares.push_back(*std::move(share));
       } else {
         spdlog::error("not serving {} until it is copied or published again: {}", name, share.get_error().message);

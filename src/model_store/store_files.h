@@ -1,8 +1,8 @@
 // The files of the model store. The functions that take a disk block on it.
 #pragma once
 
-#include "model_store/catalog.h"
 #include "model_store/disk.h"
+#include "model_store/limits.h"
 
 namespace twinfer::model_store {
 
@@ -17,16 +17,15 @@ inline std::string get_ballot_file_name(const std::string& model_name) { return 
 std::string encode_ballot_file(const wire::RegisterState& state);
 
 struct LoadedShare {
-  std::shared_ptr<const ServedModel> model;
+  std::shared_ptr<const StoredModel> model;
   size_t byte_count = 0;
 };
 
 // `name` begins with the version id that the file must have.
-Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, protocol::Mode mode,
-                               const PlanLimits& limits);
+Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, const ModelStoreLimits& limits);
 
-// Fails unless the share file would load at the next start.
-Status verify_share_file(ModelDisk& disk, ModelVersionId version_id, Party party);
+// Verifies the share file, and returns its weights and biases.
+Result<model::Parameters> read_share_parameters(ModelDisk& disk, ModelVersionId version_id, Party party);
 
 struct StoreContents {
   std::vector<wire::SignedRecord> records;
@@ -36,7 +35,7 @@ struct StoreContents {
 };
 
 // Logs and skips each corrupt or unreadable file.
-Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, protocol::Mode mode, const PlanLimits& limits);
+Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, const ModelStoreLimits& limits);
 
 // Returns the received bytes of one upload. Above `max_partial_count`, removes the partial files of abandoned uploads.
 // Fails unless the share leaves as many bytes free as it takes, since the ledger needs the same disk.

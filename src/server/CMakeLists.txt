@@ -1,2 +1,2 @@
 find_package(prometheus-cpp CONFIG REQUIRED)
-twinfer_add_module(server SHARD_COUNT 4 LIBRARIES twinfer_supply twinfer_model_store twinfer_pipeline twinfer_ledger twinfer_usage prometheus-cpp::core TEST_LIBRARIES twinfer_ledger_testing twinfer_supply_testing)
+twinfer_add_module(server SHARD_COUNT 4 LIBRARIES twinfer_supply twinfer_model_store twinfer_pipeline twinfer_ledger twinfer_placement twinfer_usage prometheus-cpp::core TEST_LIBRARIES twinfer_ledger_testing twinfer_supply_testing)

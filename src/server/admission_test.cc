@@ -259,7 +259,8 @@ TEST_F(AdmissionTest, ModelsThatArePublishedToAnIdlePairDisplaceItsSurplusBundle
 
 TEST_F(AdmissionTest, MemoryLimitBoundsThePoolAndTheScans) {
   start_pair();
-  const auto served = harness_->get_server(Party::kLeader).get_catalog().find_version(version_id_);
+  const auto served =
+      harness_->get_server(Party::kLeader).get_model_store().get_shares().find_loaded_model(version_id_);
   const auto tiled = pipeline::create_tiled_model(served->party_model, {});
   const size_t limit_bytes =
       std::max(size_t{2} << 20, 4 * (tiled->scan_memory_bytes + tiled->weight_mask_memory_bytes));

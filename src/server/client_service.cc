@@ -30,12 +30,12 @@ size_t count_versions_with_spare_slots(const wire::LoadReport& report) {
   return std::ranges::count_if(report.versions(), [](const auto& version) { return version.spare_slot_count() > 0; });
 }
 
-size_t get_share_bytes(const model_store::ServedModel& model) {
+size_t get_share_bytes(const model_store::StoredModel& model) {
   return model::get_input_shape(model.version->manifest).get_element_count() * sizeof(uint32_t);
 }
 
 // The attempt is refused if `model` is null or the payload has the wrong size.
-InputShare decode_input_share(const model_store::ServedModel* model, bool is_seed, Bytes payload) {
+InputShare decode_input_share(const model_store::StoredModel* model, bool is_seed, Bytes payload) {
   if (is_seed) {
     SeededShare share{.element_count = model == nullptr ? 0 : get_share_bytes(*model) / sizeof(uint32_t)};
     std::copy_n(payload.begin(), std::min(payload.size(), share.seed.bytes.size()), share.seed.bytes.begin());
@@ -249,6 +249,8 @@ void ClientService::answer_query(const Client& client, const wire::ModelQuery& q
       !access.is_ok()) {
     *result.answer.mutable_error() = encode_error(access.get_error());
     result.description = {};
+  } else {
+    server_.placement.describe_model(result.answer);
   }
   wire::ClientResponse response;
   *response.mutable_model_answer() = std::move(result.answer);
@@ -393,7 +395,7 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   const Status quota = check_queue_quota(hospital, charged_bytes);
 
   const TimePoint now = server_.loop.get_time();
-  const std::shared_ptr<const model_store::ServedModel> model = server_.catalog.find_version(version_id);
+  const std::shared_ptr<const model_store::StoredModel> model = server_.catalog.find_version(version_id);
   const std::string model_name = model == nullptr ? "" : model->version->manifest.name;
   auto attempt = std::make_unique<Attempt>(
       server_,
@@ -432,7 +434,7 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   return {};
 }
 
-Status ClientService::check_attempt(const model_store::ServedModel& model, bool is_seed, size_t payload_bytes) const {
+Status ClientService::check_attempt(const model_store::StoredModel& model, bool is_seed, size_t payload_bytes) const {
   const size_t expected_bytes = is_seed ? sizeof(Seed::bytes) : get_share_bytes(model);
   if (payload_bytes != expected_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "the input {} has {} bytes, expected {}", is_seed ? "seed" : "share",

@@ -73,7 +73,7 @@ class ClientService {
   void send_pair_update(const Client& client) const;
   void send_servable_versions(const Client& client) const;
   void answer_query(const Client& client, const wire::ModelQuery& query) const;
-  Status check_attempt(const model_store::ServedModel& model, bool is_seed, size_t payload_bytes) const;
+  Status check_attempt(const model_store::StoredModel& model, bool is_seed, size_t payload_bytes) const;
   Status check_queue_quota(const Hospital& hospital, size_t charged_bytes) const;
   void close_client(uint64_t client_id, const Error& error);
   void close_slow_readers();

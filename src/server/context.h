@@ -11,6 +11,7 @@
 #include "pipeline/trace.h"
 #include "server/failed_check_log.h"
 #include "server/metrics.h"
+#include "server/model_placement.h"
 #include "status.pb.h"
 #include "supply/generation_plan.h"
 #include "transport/network.h"
@@ -43,6 +44,7 @@ struct ServerContext {
   transport::Network& network;
   const model_store::ModelCatalog& catalog;
   model_store::ModelStore& model_store;
+  const ModelPlacement& placement;
   dealer::DealerClient& dealer_client;
   supply::GenerationParameters generation_parameters;
   wire::Evaluation evaluation;

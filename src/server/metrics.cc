@@ -33,6 +33,10 @@ Metrics::Metrics(prometheus::Registry& registry)
                          .Help("1 while the active version is stored and has supply")
                          .Register(registry)),
       ready(add_gauge(registry, "ready", "1 while the pair admits scans")),
+      placed_model_count(
+          add_gauge(registry, "placed_model_count", "On a leader: the models that its pair keeps loaded")),
+      unfitting_model_count(add_gauge(registry, "unfitting_model_count",
+                                      "On a leader: the active models for which the fleet lacks memory")),
       unserved_model_count(add_gauge(registry, "unserved_model_count",
                                      "Names whose activation is revoked or rejected, or names a retired version")),
       pool_bundle_count(add_gauge(registry, "pool_bundle_count", "Bundles that can serve a scan now")),

@@ -34,6 +34,8 @@ struct Metrics {
   prometheus::Family<prometheus::Gauge>& model_servable;
   std::map<std::string, prometheus::Gauge*> model_gauges;
   prometheus::Gauge& ready;
+  prometheus::Gauge& placed_model_count;
+  prometheus::Gauge& unfitting_model_count;
   prometheus::Gauge& unserved_model_count;
   prometheus::Gauge& pool_bundle_count;
   prometheus::Gauge& pool_triple_count;

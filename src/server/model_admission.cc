@@ -13,25 +13,44 @@ pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
   return options;
 }
 
+size_t get_source_memory_bytes(const config::ServerConfig& config, const pipeline::Options& options,
+                               const supply::GenerationParameters& parameters) {
+  return get_mode(config.node.cluster) == protocol::Mode::kPair
+             ? supply::get_generation_memory_bytes(parameters, options)
+             : 0;
+}
+
+model_store::SupplyMeasurement create_supply_measurement(const pipeline::Options& options,
+                                                         const supply::GenerationParameters& parameters,
+                                                         size_t worker_count) {
+  return [=](std::shared_ptr<const model_store::ServedModel> served) -> Result<model_store::SupplyMemory> {
+    TWINFER_ASSIGN_OR_RETURN(const auto model,
+                             supply::create_supplied_model(std::move(served), options, parameters, worker_count));
+    const auto& half_bytes = model->served->plan->cost.bundle_bytes;
+    return model_store::SupplyMemory{.mask_bytes = model->get_mask_memory_bytes(),
+                                     .bundle_bytes = (half_bytes[0] + half_bytes[1]) / 2,
+                                     .order_bytes = model->cost.order_memory_bytes,
+                                     .scan_bytes = model->tiled->scan_memory_bytes,
+                                     .minimum_bytes = model->get_minimum_memory_bytes()};
+  };
+}
+
 model_store::ModelCheck create_model_check(const config::ServerConfig& config, const pipeline::Options& options,
-                                           const supply::GenerationParameters& parameters, size_t worker_count) {
-  const size_t source_bytes = get_mode(config.node.cluster) == protocol::Mode::kPair
-                                  ? supply::get_generation_memory_bytes(parameters, options)
-                                  : 0;
-  return [=, limit_bytes = config.node.memory_limit_bytes](const model_store::ServedModels& models) -> Status {
+                                           const supply::GenerationParameters& parameters) {
+  const size_t source_bytes = get_source_memory_bytes(config, options, parameters);
+  return [=, limit_bytes = config.node.memory_limit_bytes](const model_store::StoredModels& models) -> Status {
     const ring::Shape& input_shape = models.back()->plan->program.nodes[0].shape;
     TWINFER_RETURN_IF_ERROR(model::validate_input_share(input_shape));
     const size_t input_bytes = input_shape.get_element_count() * sizeof(uint32_t);
-    // The new share also takes memory from the scans of the stored versions.
+    // The new plan also takes memory from the scans of the stored versions.
     size_t stored_bytes = source_bytes;
     size_t scan_bytes = 0;
-    for (const auto& served : models) {
-      const auto model = supply::create_supplied_model(served, options, parameters, worker_count);
-      stored_bytes += served->byte_count;
-      if (model.is_ok()) {
-        scan_bytes = std::max(scan_bytes, (*model)->get_minimum_memory_bytes());
-      } else if (served == models.back()) {  // A stored version may have been published in the other mode.
-        return model.get_error();
+    for (const auto& model : models) {
+      stored_bytes += model->byte_count;
+      if (model->supply_memory.is_ok()) {
+        scan_bytes = std::max(scan_bytes, model->get_first_scan_bytes());
+      } else if (model == models.back()) {
+        return model->supply_memory.get_error();
       }
     }
     const size_t needed_bytes = get_needed_memory_limit(stored_bytes + scan_bytes, input_bytes);

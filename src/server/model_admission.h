@@ -8,8 +8,15 @@ namespace twinfer::server {
 
 pipeline::Options get_pipeline_options(const config::ServerConfig& config);
 
-// The check owns all that it uses, and runs on the model store's executor.
+// What a session's bundle source holds without any model.
+size_t get_source_memory_bytes(const config::ServerConfig& config, const pipeline::Options& options,
+                               const supply::GenerationParameters& parameters);
+
+// These two own all that they use, and run on the model store's executor.
+model_store::SupplyMeasurement create_supply_measurement(const pipeline::Options& options,
+                                                         const supply::GenerationParameters& parameters,
+                                                         size_t worker_count);
 model_store::ModelCheck create_model_check(const config::ServerConfig& config, const pipeline::Options& options,
-                                           const supply::GenerationParameters& parameters, size_t worker_count);
+                                           const supply::GenerationParameters& parameters);
 
 }  // namespace twinfer::server

@@ -47,6 +47,11 @@ std::vector<model::Program> list_small_programs_with_large_plans() {
           create_chain({2048, 256, 4}, model::Convolution{{{.size = 3, .dilation = 512, .pad_begin = 512}, {}}}, 24)};
 }
 
+std::shared_ptr<const model_store::StoredModel> store_model(
+    const std::shared_ptr<const model_store::ServedModel>& served) {
+  return model_store::create_stored_model(served, create_supply_measurement({}, {}, 1));
+}
+
 // 0 under a sanitizer, whose allocator is not glibc's.
 size_t count_allocated_bytes() {
   const auto usage = mallinfo2();
@@ -78,7 +83,7 @@ TEST(ModelAdmissionTest, TheAccountCoversWhatTheAllocatorCounts) {
       const size_t total_bytes = count_allocated_bytes() - initial_bytes;
       EXPECT_LE(plan_bytes, served->plan->memory_bytes);
       EXPECT_LE(served->plan->memory_bytes, protocol::bound_plan_memory(programs[index]).total_bytes);
-      EXPECT_LE(total_bytes - plan_bytes, served->byte_count - served->plan->memory_bytes);
+      EXPECT_LE(total_bytes - plan_bytes, served->loaded_bytes);
     }
   }
 }
@@ -99,7 +104,8 @@ TEST(ModelAdmissionTest, APlanOrGraphAboveTheLimitIsRefusedInBothModes) {
 
 TEST(ModelAdmissionTest, ScheduleOfTheTriplesStopsAtWhatThePlanLeaves) {
   const model::Program program = create_chain({256, 256, 64}, model::Convolution{make_window(3, 1, 1)}, 8);
-  const size_t plan_bytes = (*model_store::create_served_model(create_share(program), Mode::kPair))->byte_count;
+  const auto unlimited = *model_store::create_served_model(create_share(program), Mode::kPair);
+  const size_t plan_bytes = unlimited->byte_count + unlimited->loaded_bytes;
   const auto served =
       *model_store::create_served_model(create_share(program), Mode::kPair, {.max_byte_count = plan_bytes});
   EXPECT_THAT(supply::create_supplied_model(served, {}, {}, 1).get_error().message,
@@ -111,17 +117,17 @@ TEST(ModelAdmissionTest, StoredVersionThatThePairCannotGenerateBlocksNoPublicati
   const auto served = *model_store::create_served_model(create_share(program), Mode::kPair);
   const auto unservable = std::make_shared<model_store::ServedModel>(*served);
   unservable->max_schedule_bytes = 0;
-  const model_store::ModelCheck check_model = create_model_check({}, {}, {}, 1);
-  EXPECT_FALSE(check_model({served, unservable}).is_ok());
-  EXPECT_TRUE(check_model({unservable, served}).is_ok());
+  const model_store::ModelCheck check_model = create_model_check({}, {}, {});
+  EXPECT_FALSE(check_model({store_model(served), store_model(unservable)}).is_ok());
+  EXPECT_TRUE(check_model({store_model(unservable), store_model(served)}).is_ok());
 }
 
 TEST(ModelAdmissionTest, InputShareAboveTheLimitIsRefused) {
   config::ServerConfig config;
   config.node.memory_limit_bytes = size_t{64} << 30;
   const auto check_input = [&](ring::Shape shape) {
-    return create_model_check(
-        config, {}, {}, 1)({*model_store::create_served_model(create_share(create_chain(shape, {}, 0)), Mode::kPair)});
+    return create_model_check(config, {}, {})(
+        {store_model(*model_store::create_served_model(create_share(create_chain(shape, {}, 0)), Mode::kPair))});
   };
   EXPECT_TRUE(check_input({2048, 2048, 1}).is_ok());
   EXPECT_THAT(check_input({2048, 2049, 1}).get_error().message, HasSubstr("has 16785408 bytes"));

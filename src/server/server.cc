@@ -13,7 +13,9 @@ namespace twinfer::server {
 namespace {
 
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
-// A prepared model takes a few times the size of its share file, and all stored versions are in memory.
+// From a session's start. By then it has loaded the versions that it needs.
+constexpr Duration kWeightRetentionTime = std::chrono::seconds(10);
+// A share file and its parsed copy are outside the memory account, which leaves a third of the limit for them.
 constexpr size_t kMemoryPerShareByte = 6;
 // Of `link_rate_mbit_s`, for uploads and copies of shares while scans run. They may use the same network interface.
 constexpr double kShareTransferFraction = 0.125;
@@ -35,6 +37,9 @@ Result<std::unique_ptr<Server>> Server::start_server(config::ServerConfig config
 Server::Server(config::ServerConfig config, const ServerResources& resources, size_t failed_check_count)
     : config_(std::move(config)),
       metrics_(resources.metrics),
+      placement_(resources.loop, config_, catalog_,
+                 get_source_memory_bytes(config_, get_pipeline_options(config_), resources.generation_parameters),
+                 [this] { return check_readiness().is_ok(); }),
       model_store_(
           resources.loop, resources.model_executor, resources.model_disk, resources.verifier, config_.location.party,
           catalog_,
@@ -42,8 +47,9 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
            .mode = get_mode(config_.node.cluster),
            .plan = {get_pipeline_options(config_), protocol::get_max_plan_bytes(config_.node.memory_limit_bytes),
                     config_.node.cluster.link},
-           .check_model = create_model_check(config_, get_pipeline_options(config_), resources.generation_parameters,
-                                             resources.workers.get_thread_count()),
+           .measure_supply = create_supply_measurement(get_pipeline_options(config_), resources.generation_parameters,
+                                                       resources.workers.get_thread_count()),
+           .check_model = create_model_check(config_, get_pipeline_options(config_), resources.generation_parameters),
            .get_transfer_bytes_per_s =
                [this] {
                  return report_load().running_scan_count() == 0 || config_.link_rate_mbit_s == 0
@@ -72,6 +78,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .network = resources.network,
                .catalog = catalog_,
                .model_store = model_store_,
+               .placement = placement_,
                .dealer_client = dealer_client_,
                .generation_parameters = resources.generation_parameters,
                .evaluation = wire::describe_evaluation(
@@ -100,6 +107,11 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  return session_ == nullptr ? SupplyState() : session_->get_supply_state(version_id);
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
+  placement_.set_session_memory(context_.get_session_memory_bytes());
+  catalog_.add_change_listener([this] { placement_.update_assignment(); });
+  model_store_.set_inventory_extension(std::bind_front(&ModelPlacement::extend_inventory, &placement_));
+  model_replicator_.set_inventory_listener(std::bind_front(&ModelPlacement::merge_gossip, &placement_));
+  model_service_.set_placement_check([this](ModelVersionId version_id) { return serves_model_of(version_id); });
   model_service_.set_idle_check([this](ModelVersionId version_id) {
     const wire::LoadReport report = report_load();
     const auto has_bundles = [](const wire::VersionLoad& version) { return version.bundle_count() > 0; };
@@ -149,13 +161,22 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
   }
 }
 
+void Server::destroy_session() {
+  retention_timer_.cancel_callbacks();
+  retained_weights_ = model_store_.get_shares().list_loaded_models();
+  session_.reset();
+}
+
 void Server::start_session(Handshake handshake) {
   if (session_ != nullptr) {
     session_->end_session(make_error(ErrorCode::kUnavailable, "the leader started a new session"));
-    session_.reset();
+    destroy_session();
   }
+  context_.loop.post_after(kWeightRetentionTime, retention_timer_.bind_callback([this] { retained_weights_.clear(); }));
+  placement_.set_session_memory(std::min(context_.get_session_memory_bytes(), handshake.partner_memory_bytes));
+  placement_.update_assignment();
   session_ = std::make_unique<Session>(context_, std::move(handshake), [this](const Error& reason) {
-    session_.reset();
+    destroy_session();
     if (connector_ != nullptr) {
       connector_->handle_failure(reason);
     }
@@ -167,6 +188,7 @@ void Server::set_cluster(config::ClusterConfig cluster) {
   config_.node.cluster = std::move(cluster);
   dealer_client_.set_dealers(config_.location, config_.node.cluster.dealers);
   model_store_.get_records().verify_records();
+  placement_.update_assignment();
   client_service_.handle_cluster_change();
 }
 
@@ -217,6 +239,15 @@ bool Server::lacks_bundles(ModelVersionId version_id) const {
   return serves_other_version;
 }
 
+bool Server::serves_model_of(ModelVersionId version_id) const {
+  const std::string& name = catalog_.find_version(version_id)->version->manifest.name;
+  return placement_.is_placed(name) ||
+         std::ranges::any_of(report_load().versions(), [&](const wire::VersionLoad& load) {
+           const auto model = catalog_.find_version(*ModelVersionId::parse_bytes(load.version_id()));
+           return model != nullptr && model->version->manifest.name == name;
+         });
+}
+
 void Server::describe_evaluation(wire::NodeStatus& status) const {
   *status.mutable_evaluation() = context_.evaluation;
   if (const config::PairUpdate& update = config_.node.cluster.pair_update; update.validity.is_ok()) {
@@ -258,6 +289,8 @@ void Server::update_metrics() {
   }
   metrics_.ready.Set(report.is_ready() ? 1 : 0);
   metrics_.unserved_model_count.Set(static_cast<double>(catalog_.list_unserved_names().size()));
+  metrics_.placed_model_count.Set(static_cast<double>(placement_.count_placed_models()));
+  metrics_.unfitting_model_count.Set(static_cast<double>(placement_.count_unfitting_models()));
   metrics_.set_servable_models(client_service_.get_model_states());
   metrics_.pool_bundle_count.Set(bundle_count);
   metrics_.pool_triple_count.Set(triple_count);

@@ -52,20 +52,26 @@ class Server {
   void set_cluster(config::ClusterConfig cluster);
 
   model_store::ModelCatalog& get_catalog() { return catalog_; }
+  model_store::ModelStore& get_model_store() { return model_store_; }
+  const ModelPlacement& get_placement() const { return placement_; }
 
  private:
   Server(config::ServerConfig config, const ServerResources& resources, size_t failed_check_count);
 
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   void start_session(Handshake handshake);
+  void destroy_session();
   void submit_attempt(std::unique_ptr<Attempt> attempt);
   // Whether the pair serves another version, and has no bundle of this one.
   bool lacks_bundles(ModelVersionId version_id) const;
+  // Whether the version's model is placed on this pair, or has a loaded version here.
+  bool serves_model_of(ModelVersionId version_id) const;
   void poll_drain(TimePoint deadline, Task on_drained);
 
   config::ServerConfig config_;
   Metrics metrics_;
   model_store::ModelCatalog catalog_;
+  ModelPlacement placement_;
   model_store::ModelStore model_store_;
   model_store::ModelService model_service_;
   model_store::ModelReplicator model_replicator_;
@@ -78,6 +84,9 @@ class Server {
   MonitorService monitor_service_{context_, client_service_, usage_recorder_};
   std::unique_ptr<Connector> connector_;  // Null during a drain.
   std::unique_ptr<Session> session_;
+  // Those of the last session, so that the next one starts without the disk.
+  std::vector<std::shared_ptr<const model_store::ServedModel>> retained_weights_;
+  Lifetime retention_timer_;
   std::unique_ptr<transport::Listener> listener_;
   Lifetime lifetime_;
 };

@@ -28,6 +28,9 @@ target_link_libraries(simulated_load_test PRIVATE twinfer_simulation GTest::gmoc
 add_executable(simulated_routing_test simulated_routing_test.cc)
 target_link_libraries(simulated_routing_test PRIVATE twinfer_simulation GTest::gmock_main)
 
+add_executable(simulated_placement_test simulated_placement_test.cc)
+target_link_libraries(simulated_placement_test PRIVATE twinfer_simulation GTest::gmock_main)
+
 add_library(simulated_lifecycle_test_objects OBJECT simulated_lifecycle_test.cc)
 target_link_libraries(simulated_lifecycle_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
 add_executable(simulated_lifecycle_test)
@@ -64,11 +67,11 @@ twinfer_add_expected_failure(simulation_test FailedCheckSurvivesACrashWithAFaili
 twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithinTenSeconds)
 twinfer_add_expected_failure(simulation_test LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool)
 twinfer_add_expected_failure(simulation_test ModelStaysServableWhileEachBundleTakesThirtySeconds)
-twinfer_add_expected_failure(simulation_test StoredVersionsStayWithinALoweredMemoryLimit)
 twinfer_add_sharded_test(fleet_model_test 4 fleet_model_test)
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACutNearTheCapacity)
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAfterACutOfHalfOfAShortDeadline)
 twinfer_add_expected_failure(fleet_model_test FloodOfSlowLinksLeavesTheOtherHospitalsTimely)
+twinfer_add_sharded_test(simulated_placement_test 2 simulated_placement_test)
 twinfer_add_sharded_test(simulated_routing_test 4 simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000 --max-oversized 18)
 # CTest starts these long tests first.
@@ -179,11 +182,7 @@ add_mutant(unsynced_promise register "ordered changes" model_store/register_stor
            "if (vote.kind() == wire::Vote::KIND_GRANTED) { *state.mutable_promised_ballot() = ballot$<SEMICOLON> \
 states_[claim.model_name] = state$<SEMICOLON> } on_done(vote)$<SEMICOLON> return {}")
 # Uses the other version's weights under this version's plan, since the plans' widths may differ.
-add_mutant(mixed_version ActivationUnderLoad "exact" server/session/session_model.cc
-           "[served = std::move(served),"
-           "[served = std::make_shared<model_store::ServedModel>(model_store::ServedModel{served->version, served->plan, \
-[&](const model::Parameters& shares) { model::Parameters copy$<SEMICOLON> for (const auto& node : shares) \
-copy.push_back({RingArray::copy_from(node.weights), RingArray::copy_from(node.bias)})$<SEMICOLON> \
-return std::make_shared<protocol::PartyModel>(served->plan, std::move(copy))$<SEMICOLON> }( \
-std::next(server.catalog.get_versions().begin(), server.catalog.get_versions().size() > 1 && \
-server.catalog.get_versions().begin()->second == served)->second->party_model->get_shares())}),")
+add_mutant(mixed_version ActivationUnderLoad "exact" model_store/share_store.cc
+           "[stored, version_id, party = party_]"
+           "[stored, version_id = std::next(catalog_.get_versions().begin(), catalog_.get_versions().size() > 1 && \
+catalog_.get_versions().begin()->second == stored)->first, party = party_]")

@@ -352,6 +352,7 @@ TEST_F(ReadinessTest, UnloadedModelsAreServableOnceTheFollowerHasCopiedTheirShar
 }
 
 TEST_F(ReadinessTest, UnloadedModelIsUnservableIfItExceedsTheDealersMemory) {
+  scenario_.pair_count = 2;
   simulation_.emplace(scenario_);
   Cluster& cluster = simulation_->get_cluster();
   cluster.set_dealer_memory_limit(
@@ -363,8 +364,17 @@ TEST_F(ReadinessTest, UnloadedModelIsUnservableIfItExceedsTheDealersMemory) {
     simulation_->run_for(1s);
   }
   ASSERT_TRUE(simulation_->publish_model("large", ModelKind::kLargeResidual, true));
-  simulation_->run_for(3s);
-  EXPECT_EQ(get_load(0).versions_size(), 4);
+  // The first pair gets the memory for a scan of the large model, and not for its placement.
+  const auto large = get_node(0).process->server->get_catalog().find_active_version("large");
+  get_node(0).config.node.memory_limit_bytes =
+      server::get_needed_memory_limit(large->byte_count + large->get_first_scan_bytes() + large->loaded_bytes / 2 +
+                                          large->supply_memory->mask_bytes / 2 +
+                                          3 * large->supply_memory->bundle_bytes + 2 * large->supply_memory->scan_bytes,
+                                      0);
+  simulation_->start_fault({.kind = FaultKind::kServerCrash});
+  simulation_->run_for(10s);
+  EXPECT_EQ(get_node(0).process->server->get_model_store().get_shares().find_loaded_model(large->version->id), nullptr);
+  EXPECT_EQ(get_load(0).versions_size(), 5);
   EXPECT_THAT(list_unservable_models(), ::testing::ElementsAre("large"));
 }
 
@@ -384,6 +394,21 @@ TEST_F(ReadinessTest, ModelsThatAlternateInMemoryStayServable) {
     }
     finish_simulation();
   }
+}
+
+TEST_F(SimulationTest, StoredVersionsStayWithinALoweredMemoryLimit) {
+  start_simulation();
+  for (size_t index = 0; index < 30; ++index) {
+    ASSERT_TRUE(simulation_->publish_model("inactive", ModelKind::kLargeResidual, false));
+  }
+  ServerNode& follower = get_node(1);
+  follower.config.node.memory_limit_bytes = 0;
+  for (const auto& [version_id, served] : follower.process->server->get_catalog().get_versions()) {
+    follower.config.node.memory_limit_bytes += served->plan->weights_memory_bytes / 2;
+  }
+  simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 1});
+  simulation_->run_for(3s);
+  EXPECT_LE(follower.process->loop.memory.peak_bytes, follower.config.node.memory_limit_bytes);
 }
 
 // Each request ends before its client sends a probe, so the leader sees only the demand.

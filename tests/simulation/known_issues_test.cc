@@ -34,21 +34,23 @@ TEST_F(KnownIssueTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlast
   scenario_.hospital_count = 2;
   scenario_.server.pool_bundle_count = 2;
   scenario_.max_task_duration = 50ms;
-  start_simulation();
-  ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kLargeResidual, true));
-  simulation_->run_for(30s);
-  for (size_t index = 0; index < 40; ++index) {
-    simulation_->get_hospital(1).submit_model_scan("other", 240s, admission::Priority::kBackfill);
+  for (scenario_.seed = 0; scenario_.seed < 4 && !HasFailure(); ++scenario_.seed) {
+    start_simulation();
+    ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kLargeResidual, true));
+    simulation_->run_for(30s);
+    for (size_t index = 0; index < 40; ++index) {
+      simulation_->get_hospital(1).submit_model_scan("other", 240s, admission::Priority::kBackfill);
+    }
+    for (size_t index = 0; index < 120; ++index) {
+      simulation_->get_hospital(0).submit_scan(3s, admission::Priority::kLive);
+      simulation_->run_for(1s);
+    }
+    simulation_->run_for(5s);
+    const auto is_late = [](const RequestRecord& record) {
+      return record.status != client::RequestStatus::kSucceeded || record.response_time > record.submission_time + 3s;
+    };
+    EXPECT_EQ(std::ranges::count_if(get_history(), is_late), 0);
   }
-  for (size_t index = 0; index < 120; ++index) {
-    simulation_->get_hospital(0).submit_scan(3s, admission::Priority::kLive);
-    simulation_->run_for(1s);
-  }
-  simulation_->run_for(5s);
-  const auto is_late = [](const RequestRecord& record) {
-    return record.status != client::RequestStatus::kSucceeded || record.response_time > record.submission_time + 3s;
-  };
-  EXPECT_EQ(std::ranges::count_if(get_history(), is_late), 0);
 }
 
 TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeconds) {
@@ -63,21 +65,6 @@ TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeco
     return status.unservable_model_names_size() > 0;
   };
   EXPECT_FALSE(simulation_->run_until(is_unservable, 60s));
-}
-
-TEST_F(KnownIssueTest, DISABLED_StoredVersionsStayWithinALoweredMemoryLimit) {
-  start_simulation();
-  for (size_t index = 0; index < 30; ++index) {
-    ASSERT_TRUE(simulation_->publish_model("inactive", ModelKind::kLargeResidual, false));
-  }
-  ServerNode& follower = get_node(1);
-  follower.config.node.memory_limit_bytes = 0;
-  for (const auto& [version_id, served] : follower.process->server->get_catalog().get_versions()) {
-    follower.config.node.memory_limit_bytes += served->plan->weights_memory_bytes / 2;
-  }
-  simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 1});
-  simulation_->run_for(3s);
-  EXPECT_LE(follower.process->loop.memory.peak_bytes, follower.config.node.memory_limit_bytes);
 }
 
 }  // namespace

@@ -49,20 +49,21 @@ Vendor::Vendor(Environment& environment, const Scenario& scenario, const config:
 // Servers must refuse a version that does not fit beside the first one.
 bool Vendor::exceeds_memory_limit(const model::CompiledModel& model) const {
   const pipeline::Options options = server::get_pipeline_options(server_config_);
-  model_store::ServedModels models;
+  const supply::GenerationParameters parameters = server::testing::get_test_generation_parameters();
+  model_store::StoredModels models;
   const std::array<model::ModelShare, 2> shares = *model::share_model(model, Seed{});
   std::vector stored_shares{&shares.front()};
   if (has_version()) {
     stored_shares.insert(stored_shares.begin(), &versions_.front().shares.front());
   }
   for (const model::ModelShare* share : stored_shares) {
-    models.push_back(*model_store::create_served_model(*model::parse_share(model::serialize_share(*share)),
-                                                       server::get_mode(server_config_.node.cluster),
-                                                       {options, SIZE_MAX, server_config_.node.cluster.link}));
+    const auto served = *model_store::create_served_model(*model::parse_share(model::serialize_share(*share)),
+                                                          server::get_mode(server_config_.node.cluster),
+                                                          {options, SIZE_MAX, server_config_.node.cluster.link});
+    models.push_back(model_store::create_stored_model(
+        served, server::create_supply_measurement(options, parameters, scenario_.worker_thread_count)));
   }
-  return !server::create_model_check(server_config_, options, server::testing::get_test_generation_parameters(),
-                                     scenario_.worker_thread_count)(models)
-              .is_ok();
+  return !server::create_model_check(server_config_, options, parameters)(models).is_ok();
 }
 
 const Version& Vendor::add_version(std::list<Version>& versions, const model::CompiledModel& compiled) {

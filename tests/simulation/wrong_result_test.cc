@@ -140,8 +140,13 @@ TEST_F(SimulationTest, AFlippedBitInMaskedWeightsOrInALoadedShareCostsOnlyASessi
         payload[0] ^= 1;
       }
     };
-    const auto& versions = node.process->server->get_catalog().get_versions();
-    for (const model::NodeParameters& share : versions.begin()->second->party_model->get_shares()) {
+    server::Server& server = *node.process->server;
+    const auto find_loaded_model = [&] {
+      return server.get_model_store().get_shares().find_loaded_model(
+          server.get_catalog().get_versions().begin()->first);
+    };
+    ASSERT_TRUE(simulation_->run_until([&] { return find_loaded_model() != nullptr; }, 5s));
+    for (const model::NodeParameters& share : find_loaded_model()->party_model->get_shares()) {
       const RingArray& values = target == Target::kBiasShare ? share.bias : share.weights;
       if (target != Target::kMaskedWeights && !values.empty() && !std::exchange(is_flipped, true)) {
         const_cast<uint32_t&>(values[0]) ^= 1U << 14;

@@ -13,12 +13,15 @@ constexpr Duration kPreparationLoadTimeout = std::chrono::seconds(5);
 // The only pair has no server to copy from, so this need only outlast an error from before the preparation.
 constexpr Duration kSinglePairLoadTimeout = std::chrono::seconds(2);
 
-admission::VersionState get_catalog_state(const model_store::ModelCatalog& catalog, ModelVersionId version_id) {
-  const auto served = catalog.find_version(version_id);
-  if (served == nullptr) {
+// An active version that is placed on other pairs is only loaded by demand, and gives way to the placed ones.
+admission::VersionState get_catalog_state(const ServerContext& server, ModelVersionId version_id) {
+  const auto stored = server.catalog.find_version(version_id);
+  if (stored == nullptr) {
     return admission::VersionState::kRetired;
   }
-  return catalog.is_active(*served) ? admission::VersionState::kActive : admission::VersionState::kStandby;
+  return server.catalog.is_active(*stored) && server.placement.is_placed(stored->version->manifest.name)
+             ? admission::VersionState::kActive
+             : admission::VersionState::kStandby;
 }
 
 size_t count_triple_bytes(const SessionVersion& version) {
@@ -57,7 +60,7 @@ void BundleInventory::record_waiting_requests(const admission::Demands& demands)
       SessionVersion& version = entry->second;
       version.demand.record_waiting_request(demand.priority, now);
       // A request with a short deadline ends before its client sends a probe.
-      if (version.pool != nullptr && memory_.get_free_bytes() < version.pool->get_required_bytes()) {
+      if (memory_.get_free_bytes() < loader_.get_required_bytes(version_id)) {
         version.demand.record_unmet_demand(now);
       }
     }
@@ -135,7 +138,7 @@ void BundleInventory::drop_revoked_bundles() {
 
 Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
   update_demand();
-  loader_.update_loaded_versions();
+  loader_.update_loaded_versions([this](ModelVersionId version_id) { return get_available_bytes(version_id); });
   update_plans(running_bundle_bytes);
   arbiter_.redistribute_memory();
   TWINFER_RETURN_IF_ERROR(order_bundles());
@@ -158,7 +161,7 @@ void BundleInventory::update_demand() {
   consumed_bundles_per_s_ *= decay;
   for (auto& [version_id, version] : versions_) {
     version.supply_time_s *= decay;
-    version.demand.update_state(get_catalog_state(session_.server.catalog, version_id), decay, now);
+    version.demand.update_state(get_catalog_state(session_.server, version_id), decay, now);
   }
 }
 

@@ -141,15 +141,15 @@ Status Follower::load_version(std::string_view id_bytes) {
   TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(id_bytes));
   wire::PeerMessage message;
   message.mutable_version_outcome()->set_id(version_id.to_bytes());
-  std::shared_ptr<const model_store::ServedModel> served = session_.server.catalog.find_version(version_id);
-  if (served == nullptr) {
+  const auto stored = session_.server.catalog.find_version(version_id);
+  if (stored == nullptr) {
     *message.mutable_version_outcome()->mutable_error() = encode_error(
         make_error(ErrorCode::kUnavailable, "the follower does not serve model version {}", version_id.to_hex()));
     session_.link.send_control_message(message);
     return {};
   }
-  message.mutable_version_outcome()->set_plan_digest(served->plan->digest.data(), served->plan->digest.size());
-  load_session_model(session_, std::move(served),
+  message.mutable_version_outcome()->set_plan_digest(stored->plan->digest.data(), stored->plan->digest.size());
+  load_session_model(session_, version_id,
                      lifetime_.bind_callback([this, version_id, message](Result<SessionModel> model) mutable {
                        if (model.is_ok()) {
                          models_[version_id] = *std::move(model);

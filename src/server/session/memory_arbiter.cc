@@ -65,16 +65,18 @@ SessionVersions::value_type* MemoryArbiter::find_evictable_version(bool must_be_
 void MemoryArbiter::update_claim() {
   const TimePoint now = session_.server.loop.get_time();
   const auto is_servable = [this](const auto& entry) {
-    return entry.second.pool != nullptr && loader_.check_version(entry.first).is_ok() &&
-           !entry.second.pool->find_refusal();
+    return loader_.check_version(entry.first).is_ok() &&
+           (entry.second.pool == nullptr ? !loader_.is_load_failing(entry.first) : !entry.second.pool->find_refusal());
   };
   for (auto& [version_id, version] : versions_) {
     const bool is_blocked =
         claim_ && !has_claim(version_id) &&
-        (version.pool == nullptr || get_available_bytes(version_id) < version.pool->get_required_bytes());
-    const bool has_running_scan = version.pool != nullptr && version.pool->has_running_scan();
+        (version.pool == nullptr || get_available_bytes(version_id) < loader_.get_required_bytes(version_id));
     version.is_queued_for_claim =
-        version.demand.is_unmet() && !has_running_scan && (version.is_queued_for_claim || is_blocked);
+        version.demand.is_unmet() && !version.has_running_scan() && (version.is_queued_for_claim || is_blocked);
+  }
+  if (claim_ && !versions_.contains(claim_->version_id)) {  // It was deleted before its load.
+    claim_.reset();
   }
   if (claim_) {
     const auto& entry = *versions_.find(claim_->version_id);
@@ -82,7 +84,8 @@ void MemoryArbiter::update_claim() {
     if (now >= claim_->end_time || is_abandoned || !is_servable(entry)) {
       claim_.reset();
     } else {
-      if (entry.second.pool->get_opened_count() > 0 && memory_.get_free_bytes() >= get_claimed_bytes()) {
+      if (entry.second.pool != nullptr && entry.second.pool->get_opened_count() > 0 &&
+          memory_.get_free_bytes() >= get_claimed_bytes()) {
         schedule_claim_end();
       }
       return;
@@ -94,8 +97,8 @@ void MemoryArbiter::update_claim() {
   SessionVersions::value_type* claimant = nullptr;
   for (auto& entry : versions_) {
     const SessionVersion& version = entry.second;
-    if (version.demand.is_unmet() && is_servable(entry) && !version.pool->has_running_scan() &&
-        (version.is_queued_for_claim || memory_.get_free_bytes() < version.pool->get_required_bytes()) &&
+    if (version.demand.is_unmet() && is_servable(entry) && !version.has_running_scan() &&
+        (version.is_queued_for_claim || memory_.get_free_bytes() < loader_.get_required_bytes(entry.first)) &&
         !(version.demand.has_only_backfill() && std::ranges::any_of(versions_, has_live_scans)) &&
         (claimant == nullptr || version.claim_time < claimant->second.claim_time)) {
       claimant = &entry;
@@ -109,8 +112,8 @@ void MemoryArbiter::update_claim() {
 }
 
 size_t MemoryArbiter::get_claimed_bytes() const {
-  const VersionPool* pool = find_claimant();
-  return pool == nullptr || pool->has_running_scan() ? 0 : pool->get_required_bytes();
+  const auto entry = claim_ ? versions_.find(claim_->version_id) : versions_.end();
+  return entry == versions_.end() || entry->second.has_running_scan() ? 0 : loader_.get_required_bytes(entry->first);
 }
 
 void MemoryArbiter::schedule_claim_end() {
@@ -119,10 +122,11 @@ void MemoryArbiter::schedule_claim_end() {
   }
 }
 
-bool MemoryArbiter::free_memory_for(VersionPool& claimant) {
+bool MemoryArbiter::free_claimed_memory() {
+  VersionPool* claimant = find_claimant();
   std::vector<SessionVersions::value_type*> holders;
   for (auto& entry : versions_) {
-    if (entry.second.pool != nullptr && entry.second.pool->has_weight_mask() && !has_claim(entry.first)) {
+    if (entry.second.pool != nullptr && !has_claim(entry.first)) {
       holders.push_back(&entry);
     }
   }
@@ -132,16 +136,19 @@ bool MemoryArbiter::free_memory_for(VersionPool& claimant) {
     return true;
   }
   // An order or a weight mask that cannot be aborted will free its memory soon.
-  if (!claimant.is_idle() ||
+  if ((claimant != nullptr && !claimant->is_idle()) ||
       !std::ranges::all_of(holders, [](const auto* entry) { return entry->second.pool->is_idle(); })) {
     return false;
   }
-  if (holders.empty()) {  // Only its own weight masks are left.
-    claimant.close_pool();
+  if (holders.empty()) {
+    if (claimant != nullptr) {  // Only its own weight masks are left.
+      claimant->close_pool();
+    }
     return false;
   }
-  auto* const oldest =
-      std::ranges::min(holders, {}, [](const auto* entry) { return entry->second.demand.get_request_time(); });
+  auto* const oldest = std::ranges::min(holders, {}, [](const auto* entry) {
+    return std::pair(!entry->second.pool->has_weight_mask(), entry->second.demand.get_request_time());
+  });
   loader_.evict_version(oldest->first);
   return true;
 }
@@ -157,7 +164,7 @@ void MemoryArbiter::free_required_memory() {
       pool->drop_newest_slot();
     }
   }
-  while (claim_ && memory_.get_free_bytes() < get_claimed_bytes() && free_memory_for(*find_claimant())) {
+  while (claim_ && memory_.get_free_bytes() < get_claimed_bytes() && free_claimed_memory()) {
   }
 }
 
@@ -174,8 +181,10 @@ void MemoryArbiter::reclaim_memory() {
   bool is_needed_for_activation = false;
   bool is_needed_for_first_bundle = false;
   for (const auto& [version_id, version] : versions_) {
-    is_needed_for_scans |= version.pool != nullptr && version.demand.is_unmet() &&
-                           memory_.get_free_bytes() < version.pool->get_next_scan_bytes();
+    is_needed_for_scans |= version.demand.is_unmet() &&
+                           memory_.get_free_bytes() < (version.pool != nullptr ? version.pool->get_next_scan_bytes()
+                                                       : has_claim(version_id) ? get_claimed_bytes()
+                                                                               : 0);
     is_needed_for_activation |= version.demand.is_activating() && lacks_prefill_memory(version) &&
                                 version.pool->get_slot_count() < version.plan.target_slot_count;
     // Clients send no probe while another pair serves an active version. Once evicted, it waits for one.

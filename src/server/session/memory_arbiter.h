@@ -18,7 +18,7 @@ class MemoryArbiter {
   void record_scan_start(ModelVersionId version_id);
   void record_unloading(ModelVersionId version_id);
 
-  // The pool of the version that has the claim, or null.
+  // The pool of the version that has the claim. Null without a claim, or until that version is loaded.
   VersionPool* find_claimant() const { return claim_ ? loader_.find_pool(claim_->version_id) : nullptr; }
   // 0 while a scan of the claim's version runs.
   size_t get_claimed_bytes() const;
@@ -42,8 +42,8 @@ class MemoryArbiter {
   void update_claim();
   void schedule_claim_end();
   bool has_claim(ModelVersionId version_id) const { return claim_ && claim_->version_id == version_id; }
-  // Frees one bundle or one version for the claim of `claimant`. Returns false if none can be freed yet.
-  bool free_memory_for(VersionPool& claimant);
+  // Frees one bundle or one version. Returns false if none can be freed yet.
+  bool free_claimed_memory();
   void free_required_memory();
   void reclaim_memory();
 
@@ -52,7 +52,7 @@ class MemoryArbiter {
   SessionVersions& versions_;
   VersionLoader& loader_;
   bool is_activation_blocked_ = false;
-  std::optional<MemoryClaim> claim_;  // Its version is loaded.
+  std::optional<MemoryClaim> claim_;
 };
 
 }  // namespace twinfer::server

@@ -4,14 +4,22 @@
 
 namespace twinfer::server {
 
-void load_session_model(const SessionContext& session, std::shared_ptr<const model_store::ServedModel> served,
+void load_session_model(const SessionContext& session, ModelVersionId version_id,
                         Callback<void(Result<SessionModel>)> on_loaded) {
-  const ServerContext& server = session.server;
-  auto create_model = [served = std::move(served), options = server.pipeline_options,
-                       parameters = session.generation_parameters, worker_count = session.get_common_worker_count()] {
-    return supply::create_supplied_model(served, options, parameters, worker_count);
+  // The session may end before the weights arrive.
+  auto on_weights = [&server = session.server, parameters = session.generation_parameters,
+                     worker_count = session.get_common_worker_count(), on_loaded = std::move(on_loaded)](
+                        Result<std::shared_ptr<const model_store::ServedModel>> served) mutable {
+    if (!served.is_ok()) {
+      on_loaded(served.get_error());
+      return;
+    }
+    auto create_model = [served = *std::move(served), options = server.pipeline_options, parameters, worker_count] {
+      return supply::create_supplied_model(served, options, parameters, worker_count);
+    };
+    run_in_background(server.workers, 0, server.loop, std::move(create_model), std::move(on_loaded));
   };
-  run_in_background(server.workers, 0, server.loop, std::move(create_model), std::move(on_loaded));
+  session.server.model_store.get_shares().load_weights(version_id, std::move(on_weights));
 }
 
 Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMaskId id, SessionModel model) {

@@ -10,8 +10,8 @@ namespace twinfer::server {
 using SessionModel = std::shared_ptr<const supply::SuppliedModel>;
 using supply::WeightMask;
 
-// Runs on a worker.
-void load_session_model(const SessionContext& session, std::shared_ptr<const model_store::ServedModel> served,
+// Reads the weights from the disk, and builds the tile graphs on a worker.
+void load_session_model(const SessionContext& session, ModelVersionId version_id,
                         Callback<void(Result<SessionModel>)> on_loaded);
 
 // Draws the seed and announces the mask to the engine. Sends nothing.

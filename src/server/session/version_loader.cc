@@ -6,6 +6,7 @@
 namespace twinfer::server {
 namespace {
 
+// With this many loaded versions, an inactive one is loaded only for its activation or its scans.
 constexpr size_t kMaxPrefilledVersionCount = 4;
 constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kPrefillDelayAfterEviction = std::chrono::minutes(1);
@@ -17,6 +18,13 @@ PartyBytes get_source_bytes(const SessionContext& session) {
     return session.source.get_memory_bytes() + (worker_count - session.get_common_worker_count()) * task_bytes;
   };
   return {get_bytes(session.server.workers.get_thread_count()), get_bytes(session.partner_worker_count)};
+}
+
+// The store has measured the version for all of the leader's workers, of which get_source_bytes() counts those that the
+// follower lacks.
+size_t get_first_scan_bytes(const SessionContext& session, const model_store::StoredModel& model) {
+  const size_t counted_bytes = get_source_bytes(session)[0] - session.source.get_memory_bytes();
+  return model.get_first_scan_bytes() - (model.supply_memory.is_ok() ? counted_bytes : 0);
 }
 
 }  // namespace
@@ -34,7 +42,7 @@ void VersionLoader::update_stored_versions() {
   for (const auto& [version_id, served] : session_.server.catalog.get_versions()) {
     if (const auto [entry, is_new] = versions_.try_emplace(version_id); is_new) {
       entry->second.model_reservation = memory_.reserve_bytes({served->byte_count, 0});
-      if (has_read_catalog_) {
+      if (has_read_catalog_ && session_.server.placement.is_placed(served->version->manifest.name)) {
         entry->second.demand.record_publication(session_.server.loop.get_time());
       }
     }
@@ -59,6 +67,7 @@ void VersionLoader::update_fixed_bytes() {
   }
   const size_t follower_stored_bytes = follower_models_ ? follower_models_->stored_bytes() : stored_bytes;
   const size_t follower_deleted_bytes = follower_models_ ? follower_models_->deleted_bytes() : deleted_bytes;
+  follower_model_reservation_ = {};
   follower_model_reservation_ = memory_.reserve_bytes({0, follower_stored_bytes + follower_deleted_bytes});
   const PartyBytes source_bytes = get_source_bytes(session_);
   fixed_bytes_ = {source_bytes[0] + stored_bytes, source_bytes[1] + follower_stored_bytes};
@@ -74,13 +83,48 @@ Party VersionLoader::get_fullest_party() const {
 size_t VersionLoader::get_working_bytes() const {
   const Party party = get_fullest_party();
   const size_t limit_bytes = memory_.get_limit_bytes(party);
-  return limit_bytes - std::min(limit_bytes, fixed_bytes_[get_party_index(party)]);
+  size_t used_bytes = fixed_bytes_[get_party_index(party)];
+  for (const auto& [version_id, version] : versions_) {
+    used_bytes += version.weight_reservation.get_total_bytes() / 2;
+  }
+  return limit_bytes - std::min(limit_bytes, used_bytes);
 }
 
-void VersionLoader::update_loaded_versions() {
-  const TimePoint now = session_.server.loop.get_time();
-  auto loaded_count = static_cast<size_t>(std::ranges::count_if(
-      versions_, [](const auto& entry) { return entry.second.pool != nullptr || entry.second.is_loading; }));
+// Whether each loaded active version and `model` can hold a weight mask and a bundle, and a scan of `model` can run.
+bool VersionLoader::fits_beside_active_versions(const model_store::StoredModel& model) const {
+  size_t needed_bytes = 0;
+  for (const auto& [version_id, version] : versions_) {
+    const auto other = session_.server.catalog.find_version(version_id);
+    if (version.holds_weights() && version.demand.is_active() && other != nullptr && other->supply_memory.is_ok()) {
+      needed_bytes += other->loaded_bytes + other->supply_memory->mask_bytes + other->supply_memory->bundle_bytes;
+    }
+  }
+  const Party party = get_fullest_party();
+  return needed_bytes == 0 ||
+         fixed_bytes_[get_party_index(party)] + needed_bytes + get_first_scan_bytes(session_, model) <=
+             memory_.get_limit_bytes(party);
+}
+
+bool VersionLoader::may_prefill(const SessionVersion& version, const model_store::StoredModel& model,
+                                size_t available_bytes) const {
+  if (!version.demand.is_in_use() || session_.server.loop.get_time() < version.next_prefill_time) {
+    return false;
+  }
+  // The arbiter evicts idle versions for a loaded one that is being activated, or is active and has not been evicted.
+  const bool may_evict =
+      version.demand.is_activating() || (version.demand.is_active() && version.next_prefill_time == TimePoint());
+  if (available_bytes < model.loaded_bytes && (!may_evict || memory_.is_exceeded())) {
+    return false;
+  }
+  if (version.demand.is_active()) {
+    return fits_beside_active_versions(model);
+  }
+  const auto holds_weights = [](const auto& entry) { return entry.second.holds_weights(); };
+  return version.demand.is_activating() ||
+         static_cast<size_t>(std::ranges::count_if(versions_, holds_weights)) < kMaxPrefilledVersionCount;
+}
+
+void VersionLoader::update_loaded_versions(const std::function<size_t(ModelVersionId)>& get_available_bytes) {
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
       if (!version.demand.is_in_use() && version.pool->is_idle()) {
@@ -88,13 +132,14 @@ void VersionLoader::update_loaded_versions() {
       }
       continue;
     }
-    const bool may_prefill = version.demand.is_in_use() &&
-                             (loaded_count < kMaxPrefilledVersionCount || version.demand.is_activating()) &&
-                             now >= version.next_prefill_time;
-    if (!version.is_loading && version.demand.get_state() != admission::VersionState::kRetired &&
-        now >= version.next_load_time && (version.demand.is_unmet() || may_prefill)) {
-      load_version(version_id, version);
-      ++loaded_count;
+    const auto stored = session_.server.catalog.find_version(version_id);
+    if (stored == nullptr || version.is_loading || session_.server.loop.get_time() < version.next_load_time) {
+      continue;
+    }
+    const size_t available_bytes = get_available_bytes(version_id);
+    if ((version.demand.is_unmet() && available_bytes >= get_first_scan_bytes(session_, *stored)) ||
+        may_prefill(version, *stored, available_bytes)) {
+      load_version(*stored, version);
     }
   }
   std::erase_if(versions_, [](const auto& entry) {
@@ -103,9 +148,11 @@ void VersionLoader::update_loaded_versions() {
   });
 }
 
-void VersionLoader::load_version(ModelVersionId version_id, SessionVersion& version) {
+void VersionLoader::load_version(const model_store::StoredModel& stored, SessionVersion& version) {
+  const ModelVersionId version_id = stored.version->id;
   version.is_loading = true;
-  load_session_model(session_, session_.server.catalog.find_version(version_id),
+  version.weight_reservation = memory_.reserve_on_both(stored.loaded_bytes);
+  load_session_model(session_, version_id,
                      lifetime_.bind_callback([this, version_id, &version](Result<SessionModel> model) {
                        if (!model.is_ok()) {
                          record_load_failure(version, model.get_error());
@@ -120,6 +167,7 @@ void VersionLoader::load_version(ModelVersionId version_id, SessionVersion& vers
 
 void VersionLoader::record_load_failure(SessionVersion& version, Error error) {
   version.is_loading = false;
+  version.weight_reservation = {};
   version.load_error = std::move(error);
   version.next_load_time = session_.server.loop.get_time() + kLoadRetryDelay;
 }
@@ -145,6 +193,7 @@ Status VersionLoader::handle_version_outcome(const wire::PeerOutcome& outcome) {
 void VersionLoader::unload_version(ModelVersionId version_id, SessionVersion& version) {
   version.pool->close_pool();
   version.pool.reset();
+  version.weight_reservation = {};
   on_unloaded_(version_id);
   wire::PeerMessage message;
   message.set_version_id_to_unload(version_id.to_bytes());
@@ -164,18 +213,31 @@ VersionPool* VersionLoader::find_pool(ModelVersionId version_id) const {
 
 Status VersionLoader::check_version(ModelVersionId version_id) const {
   const VersionPool* pool = find_pool(version_id);
-  if (pool == nullptr && session_.server.catalog.find_version(version_id) == nullptr) {
+  const auto stored = session_.server.catalog.find_version(version_id);
+  if (pool == nullptr && stored == nullptr) {
     return make_error(ErrorCode::kNotFound, "model version {} is retired", version_id.to_hex());
   }
   const Party party = get_fullest_party();
   const size_t needed_bytes =
-      pool == nullptr ? 0 : fixed_bytes_[get_party_index(party)] + pool->get_model().get_minimum_memory_bytes();
+      fixed_bytes_[get_party_index(party)] +
+      (pool == nullptr ? get_first_scan_bytes(session_, *stored)
+                       : pool->get_model().served->loaded_bytes + pool->get_model().get_minimum_memory_bytes());
   if (needed_bytes > memory_.get_limit_bytes(party)) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the models and one scan need {:.1f} MiB; the memory limit leaves {:.1f} MiB",
                       needed_bytes / 0x1p20, memory_.get_limit_bytes(party) / 0x1p20);
   }
   return {};
+}
+
+size_t VersionLoader::get_required_bytes(ModelVersionId version_id) const {
+  const SessionVersion& version = versions_.at(version_id);
+  if (version.pool != nullptr) {
+    return version.pool->get_required_bytes();
+  }
+  const auto stored = session_.server.catalog.find_version(version_id);
+  return stored == nullptr ? 0
+                           : get_first_scan_bytes(session_, *stored) - (version.is_loading ? stored->loaded_bytes : 0);
 }
 
 // A load is retried only while the version is needed, so an older error may be outdated.

@@ -92,7 +92,7 @@ void WeightVerifier::report_corruption(ModelVersionId version_id) {
   const Error error = make_error(ErrorCode::kUnavailable, "the weights of version {} changed in the memory of {}",
                                  version_id.to_hex(), server_.config.node.identity.name);
   spdlog::error("{}", error.message);
-  server_.model_store.get_shares().reload_version(version_id);
+  server_.model_store.get_shares().discard_weights(version_id);
   on_failure_(error);
 }
 

@@ -1,5 +1,7 @@
 #include "server/testing/pair_harness.h"
 
+#include "server/model_admission.h"
+
 #include "lattice/testing/parameters.h"
 #include "ot/testing/parameters.h"
 
@@ -87,18 +89,23 @@ ModelVersionId PairHarness::publish_model(const model::CompiledModel& model) {
   std::array<model::ModelShare, 2> shares = *model::share_model(model, random_.generate_seed());
   for (const Party party : {Party::kLeader, Party::kFollower}) {
     const size_t index = get_party_index(party);
-    models_[index].push_back(*model_store::create_served_model(std::move(shares[index]), get_mode(cluster_)));
+    std::string file(model::view_as_text(model::serialize_share(shares[index])));
+    const auto served = *model_store::create_served_model(std::move(shares[index]), get_mode(cluster_));
+    shares_[index].push_back(
+        {model_store::create_stored_model(served, create_supply_measurement({}, get_test_generation_parameters(), 1)),
+         std::move(file)});
     if (servers_[index] != nullptr) {
       fill_catalog(party);
     }
   }
-  return models_[0].back()->version->id;
+  return shares_[0].back().model->version->id;
 }
 
 void PairHarness::fill_catalog(Party party) {
   model_store::ModelCatalog& catalog = get_server(party).get_catalog();
   uint64_t sequence = 0;
-  for (const auto& served : models_[get_party_index(party)]) {
+  for (const auto& [served, file] : shares_[get_party_index(party)]) {
+    model_disks_[get_party_index(party)]->files[model_store::get_share_name(served->version->id)] = file;
     catalog.add_version(served);
     const model::LifecycleRecord activation = {
         .model_name = served->version->manifest.name, .sequence = ++sequence, .version_id = served->version->id};

@@ -100,6 +100,11 @@ class PairHarness {
   size_t get_pool_bundle_count();
 
  private:
+  struct PublishedShare {
+    std::shared_ptr<const model_store::StoredModel> model;
+    std::string file;
+  };
+
   void fill_catalog(Party party);
 
   HarnessOptions options_;
@@ -108,7 +113,7 @@ class PairHarness {
   transport::testing::SimulatedInternet internet_;
   identity::testing::FakeSignatureVerifier verifier_;
   config::ClusterConfig cluster_;
-  std::array<std::vector<std::shared_ptr<const model_store::ServedModel>>, 2> models_;
+  std::array<std::vector<PublishedShare>, 2> shares_;
   std::array<std::shared_ptr<model_store::testing::SimulatedModelDisk>, 2> model_disks_;
   std::array<std::shared_ptr<MemoryLedger>, 2> ledgers_;
   std::array<std::shared_ptr<model_store::testing::SimulatedModelDisk>, 2> failed_check_directories_{

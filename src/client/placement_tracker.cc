@@ -1,0 +1,88 @@
+#include "client/placement_tracker.h"
+
+#include <algorithm>
+
+#include "placement/assignment.h"
+
+namespace twinfer::client {
+namespace {
+
+// A load costs a pair seconds, so a burst that the model's pairs serve within the target starts none.
+constexpr Duration kOverflowDelay = admission::kDefaultLatencyTarget;
+
+}  // namespace
+
+void PlacementTracker::set_placement(const std::string& model_name, std::set<PairId> pair_ids) {
+  if (pair_ids.empty()) {
+    placements_.erase(model_name);
+  } else {
+    placements_[model_name].pair_ids = std::move(pair_ids);
+  }
+}
+
+const PlacementTracker::Placement* PlacementTracker::find_placement(const model::ModelVersion& version) const {
+  const auto entry = placements_.find(version.manifest.name);
+  return entry == placements_.end() ? nullptr : &entry->second;
+}
+
+bool PlacementTracker::is_host(PairId pair_id, const model::ModelVersion& version) const {
+  const Placement* placement = find_placement(version);
+  const PairChannel* channel = pool_.find_channel(pair_id);
+  return placement == nullptr || placement->pair_ids.contains(pair_id) ||
+         (channel != nullptr && channel->has_loaded_version(version.id));
+}
+
+bool PlacementTracker::is_eligible(PairId pair_id, const model::ModelVersion& version, Duration wait_time) const {
+  return is_host(pair_id, version) || wait_time >= admission::kMinBacklogAge ||
+         list_overflow_pairs(*find_placement(version), version, wait_time).contains(pair_id);
+}
+
+// All clients walk the pairs in one order, so that an overload makes one further pair at a time load the version.
+std::set<PairId> PlacementTracker::list_overflow_pairs(const Placement& placement, const model::ModelVersion& version,
+                                                       Duration wait_time) const {
+  if (wait_time < kOverflowDelay &&
+      std::ranges::any_of(placement.pair_ids, [this](PairId pair_id) { return pool_.may_serve(pair_id); })) {
+    return {};
+  }
+  std::map<uint64_t, PairId, std::greater<>> ranking;
+  for (const PairId pair_id : pool_.list_pair_ids()) {
+    if (!placement.pair_ids.contains(pair_id)) {
+      ranking.emplace(placement::compute_affinity(version.manifest.name, pair_id), pair_id);
+    }
+  }
+  std::set<PairId> pair_ids;
+  for (const auto& [affinity, pair_id] : ranking) {
+    pair_ids.insert(pair_id);
+    const PairChannel* channel = pool_.find_channel(pair_id);
+    const auto load = channel == nullptr ? std::nullopt : channel->get_state(version.id).load;
+    if (pool_.may_serve(pair_id) && !(load && load->is_profile_current)) {
+      break;
+    }
+  }
+  return pair_ids;
+}
+
+void PlacementTracker::count_request(const model::ModelVersion& version, Duration wait_time) {
+  if (const auto entry = placements_.find(version.manifest.name); entry != placements_.end()) {
+    Placement& placement = entry->second;
+    placement.use_time = loop_.get_time();
+    ++placement.request_count;
+    if (placement.overflow_pair_ids.empty()) {
+      placement.overflow_pair_ids = list_overflow_pairs(placement, version, wait_time);
+    }
+  }
+}
+
+std::vector<RequiredChannels> PlacementTracker::take_required_channels() {
+  std::vector<RequiredChannels> requirements;
+  for (auto& [model_name, placement] : placements_) {
+    if (placement.use_time > loop_.get_time() - kUseTimeout) {
+      requirements.push_back(
+          {placement.pair_ids, admission::get_subset_size(std::exchange(placement.request_count, 0))});
+      requirements.push_back({std::exchange(placement.overflow_pair_ids, {}), SIZE_MAX});
+    }
+  }
+  return requirements;
+}
+
+}  // namespace twinfer::client

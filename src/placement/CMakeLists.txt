@@ -1,0 +1,1 @@
+twinfer_add_module(placement LIBRARIES twinfer_base)
