@@ -171,7 +171,8 @@ TEST_F(SimulationTest, AFlippedHighBitOfAShareAfterItsOpeningCostsOnlyASession) 
   for (const size_t index : {0, 1}) {
     get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
   }
-  const auto model = get_node(0).process->server->get_catalog().get_versions().begin()->second->party_model;
+  const auto model =
+      get_node(0).process->server->get_model_store().get_shares().list_loaded_models().at(0)->party_model;
   const RingArray& words = model->get_shares()[model->get_plan().weight_layers.back().node_index].high_weights;
   size_t digest_count = 0;
   simulation_->get_environment().edit_payload = [&](const std::string& sender, const std::string& header,
