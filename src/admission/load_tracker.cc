@@ -23,13 +23,13 @@ double get_token_rate_fraction(size_t hospital_count) {
 // The rate before any measurement: one study and one more scan fill the spare capacity, if the link allows that. An
 // estimate that is too high falls only while scans wait.
 double LoadTracker::get_initial_rate(const ScanCost& cost) const {
-  const double spare_s = kSpareFraction * to_seconds(kDefaultLatencyTarget / 2);
+  const double spare_s = kSpareFraction * to_seconds(kDefaultLatencyTarget / 2) * get_time_scale(cost);
   const double bytes_per_s = std::max(cost.online_bytes, 1.0) * (kStudyScanCount + 1) / spare_s;
   return link_bytes_per_s_ > 0 ? std::min(bytes_per_s, link_bytes_per_s_) : bytes_per_s;
 }
 
-Duration LoadTracker::get_target(Duration idle_latency) const {
-  return std::max(latency_target_, from_seconds(kMinTargetRatio * to_seconds(idle_latency)));
+Duration LoadTracker::get_target(const ScanCost& cost, Duration idle_latency) const {
+  return std::max(get_planned_target(cost), from_seconds(kMinTargetRatio * to_seconds(idle_latency)));
 }
 
 Duration LoadTracker::get_transfer_time(double byte_count, const ScanCost& cost) const {
@@ -39,17 +39,17 @@ Duration LoadTracker::get_transfer_time(double byte_count, const ScanCost& cost)
 }
 
 PairLoad LoadTracker::get_load(const ScanCost& cost, TimePoint now) const {
-  PairLoad load{.idle_latency = latency_target_ / 2};
+  PairLoad load{.idle_latency = std::max(get_planned_target(cost) / 2, cost.planned_latency)};
   if (const auto profile = profiles_.find(cost.version_id); profile != profiles_.end()) {
     load.idle_latency = profile->second.times.back();
     load.is_profile_current = now - profile->second.finish_time < kProfileLifetime;
   }
-  load.target = get_target(load.idle_latency);
+  load.target = get_target(cost, load.idle_latency);
   load.penalty = get_penalty(now);
-  const TimePoint idle_finish_time = get_idle_finish_time(cost.version_id, now);
+  const TimePoint order_time = get_order_time(cost, now);
   double backlog_bytes = 0;
   for (const auto& [key, scan] : scans_) {
-    if (scan.cost.version_id == cost.version_id || scan.idle_finish_time <= idle_finish_time) {
+    if (scan.cost.version_id == cost.version_id || scan.order_time <= order_time) {
       backlog_bytes += (1 - scan.progress.byte_fraction) * scan.cost.online_bytes;
     }
   }
@@ -83,9 +83,16 @@ uint32_t LoadTracker::count_tokens(const std::string& hospital_name, TimePoint n
   return static_cast<uint32_t>(std::max(kStudyScanCount - missing_bytes / bucket->second.token_bytes + 1e-3, 0.0));
 }
 
-TimePoint LoadTracker::get_idle_finish_time(ModelVersionId version_id, TimePoint start_time) const {
-  const auto profile = profiles_.find(version_id);
-  return start_time + (profile == profiles_.end() ? Duration::zero() : profile->second.times.back());
+TimePoint LoadTracker::get_order_time(const ScanCost& cost, TimePoint start_time) const {
+  const auto profile = profiles_.find(cost.version_id);
+  return start_time + (profile == profiles_.end() ? Duration::zero() : profile->second.times.back()) +
+         kYieldTargetRatio * std::max(get_planned_target(cost) - latency_target_, Duration::zero());
+}
+
+bool LoadTracker::is_yielding(const ScanCost& cost) const {
+  return std::ranges::any_of(profiles_, [&](const auto& entry) {
+    return kSlowerTargetRatio * entry.second.planned_target <= get_planned_target(cost);
+  });
 }
 
 Duration LoadTracker::get_penalty(TimePoint now) const {
@@ -132,7 +139,7 @@ void LoadTracker::start_scan(ScanKey key, const ScanCost& cost, TimePoint now) {
   }
   const Scan scan{.cost = cost,
                   .start_time = now,
-                  .idle_finish_time = get_idle_finish_time(cost.version_id, now),
+                  .order_time = get_order_time(cost, now),
                   .initial_backlog = get_load(cost, now).backlog};
   scans_.emplace(key, scan);
 }
@@ -152,11 +159,15 @@ Duration LoadTracker::advance_scan(Scan& scan, const ScanProgress& progress, Tim
     // A new version is usually as fast as the one that it replaces.
     const auto slowest =
         std::ranges::max_element(profiles_, {}, [](const auto& entry) { return entry.second.times.back(); });
-    update_lag(scan, slowest->second.times, now);
+    if (get_planned_target(scan.cost) <= slowest->second.planned_target * kMinTargetRatio) {
+      update_lag(scan, slowest->second.times, now);
+    }
     return Duration::zero();
   }
   const Profile& idle_times = profile->second.times;
-  if (const Duration lag = update_lag(scan, idle_times, now); lag > kLagLimit) {
+  const Duration lag = update_lag(scan, idle_times, now);
+  // A scan that yields to a faster model's lags on a healthy pair too.
+  if (lag > kLagLimit && !is_yielding(scan.cost)) {
     penalty_ = {std::max(get_penalty(now), lag), now};
   }
   if (progress.frame_fraction > previous.frame_fraction) {
@@ -176,11 +187,11 @@ Duration LoadTracker::update_lag(Scan& scan, const Profile& idle_times, TimePoin
     positions.pop_front();
   }
   const Duration lag = elapsed - scan.initial_backlog - position;
-  if (lag > kLagLimit && elapsed > positions.front().first) {
+  if (lag > kLagLimit * get_time_scale(scan.cost) && elapsed > positions.front().first) {
     const double speed =
         to_seconds(position - positions.front().second) / to_seconds(elapsed - positions.front().first);
     const Duration idle_latency = idle_times.back();
-    const Duration available_time = std::max(idle_latency + kLagLimit, get_target(idle_latency) - elapsed);
+    const Duration available_time = std::max(idle_latency + kLagLimit, get_target(scan.cost, idle_latency) - elapsed);
     scan.is_lagging |= speed * to_seconds(available_time) < to_seconds(idle_latency - position);
   }
   return lag;
@@ -226,7 +237,11 @@ void LoadTracker::finish_scan(ScanKey key, TimePoint now) {
     return;
   }
   scan.times.back() = now - scan.start_time;
-  IdleProfile& profile = profiles_.try_emplace(scan.cost.version_id, IdleProfile{scan.times}).first->second;
+  IdleProfile& profile =
+      profiles_
+          .try_emplace(scan.cost.version_id,
+                       IdleProfile{.times = scan.times, .planned_target = get_planned_target(scan.cost)})
+          .first->second;
   std::ranges::transform(profile.times, scan.times, profile.times.begin(), std::ranges::min);
   profile.finish_time = now;
 }

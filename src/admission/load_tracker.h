@@ -21,6 +21,9 @@ struct ScanCost {
   ModelVersionId version_id;
   double online_bytes = 0;
   double supply_bytes = 0;  // What its bundle and its part of a weight mask take of the same link.
+  // See server/latency_target.h. Zero stands for the tracker's `latency_target`.
+  Duration planned_target{};
+  Duration planned_latency{};
 };
 
 // Both from 0 to 1.
@@ -37,9 +40,9 @@ class LoadTracker {
   // Without the slots and the tokens.
   PairLoad get_load(const ScanCost& cost, TimePoint now) const;
   uint32_t count_tokens(const std::string& hospital_name, TimePoint now) const;
-  // The order of scans on the link and the workers. Within a version the oldest is first, and a slow model's scans do
-  // not delay a fast one's.
-  TimePoint get_idle_finish_time(ModelVersionId version_id, TimePoint start_time) const;
+  // The order of scans on the link and the workers. Within a version the oldest is first. A model with a higher target
+  // yields also once it is overdue, so that its remaining bytes do not all go before a faster model's scans.
+  TimePoint get_order_time(const ScanCost& cost, TimePoint start_time) const;
   // At its recent speed the scan would miss the target, and a new attempt would finish first.
   bool is_lagging(ScanKey key) const { return scans_.at(key).is_lagging; }
   Duration get_penalty(TimePoint now) const;
@@ -65,11 +68,12 @@ class LoadTracker {
   struct IdleProfile {
     Profile times;  // The minimum of all finished scans.
     TimePoint finish_time;
+    Duration planned_target{};
   };
   struct Scan {
     ScanCost cost;
     TimePoint start_time;
-    TimePoint idle_finish_time;
+    TimePoint order_time;
     Duration initial_backlog{};
     ScanProgress progress;
     Profile times{};
@@ -95,7 +99,16 @@ class LoadTracker {
   };
 
   double get_initial_rate(const ScanCost& cost) const;
-  Duration get_target(Duration idle_latency) const;
+  Duration get_planned_target(const ScanCost& cost) const {
+    return cost.planned_target == Duration::zero() ? latency_target_ : cost.planned_target;
+  }
+  // The factor by which the version's tolerances exceed the default ones.
+  double get_time_scale(const ScanCost& cost) const {
+    return std::max(to_seconds(get_planned_target(cost)) / to_seconds(latency_target_), 1.0);
+  }
+  Duration get_target(const ScanCost& cost, Duration idle_latency) const;
+  // Whether a much faster model has run on the pair.
+  bool is_yielding(const ScanCost& cost) const;
   Duration get_transfer_time(double byte_count, const ScanCost& cost) const;
   // Returns by how much the scan has fallen behind its idle profile since the last update.
   Duration advance_scan(Scan& scan, const ScanProgress& progress, TimePoint now);

@@ -32,13 +32,15 @@ void OfferAllocator::set_demands(ClientKey key, const std::string& hospital_name
 }
 
 // A fast model's flood keeps the backlog above the spare capacity of a slow model, until its offers pause.
-bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfill, TimePoint now) const {
+bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target,
+                                TimePoint now) const {
   const auto own = blocked_versions_.find(version_id);
   const std::pair rank(has_only_backfill, own == blocked_versions_.end() ? now : own->second.start_time);
   return std::ranges::any_of(blocked_versions_, [&](const auto& entry) {
     const BlockedVersion& other = entry.second;
-    return now - other.update_time <= kLagLimit &&
-           std::pair(other.has_only_backfill, other.start_time + kProbeInterval) < rank;
+    // A slower model mostly waits behind its own scans.
+    const Duration delay = other.target >= kSlowerTargetRatio * target ? other.target : kProbeInterval;
+    return now - other.update_time <= kLagLimit && std::pair(other.has_only_backfill, other.start_time + delay) < rank;
   });
 }
 
@@ -92,7 +94,8 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
   }
   BlockedVersion& version = blocked_versions_.try_emplace(version_id, BlockedVersion{now, now}).first->second;
   version.has_only_backfill = has_only_backfill;
-  if (!is_admitted(decision) || must_yield(version_id, has_only_backfill, now)) {
+  version.target = load.target;
+  if (!is_admitted(decision) || must_yield(version_id, has_only_backfill, load.target, now)) {
     return offers;
   }
   if (++version.offered_report_count == kMaxOfferedReportCount) {

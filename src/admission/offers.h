@@ -56,6 +56,7 @@ class OfferAllocator {
     TimePoint update_time;  // Of its last demand.
     bool has_only_backfill = false;
     size_t offered_report_count = 0;
+    Duration target{};
   };
 
   // It starts again only after the version's backlog is gone, so that a lasting overload keeps most scans timely.
@@ -67,7 +68,7 @@ class OfferAllocator {
   // Returns Offers::has_widespread_expiry.
   bool update_widespread_expiry(ModelVersionId version_id, TimePoint now);
   // Whether the version must leave the spare capacity to a blocked one.
-  bool must_yield(ModelVersionId version_id, bool has_only_backfill, TimePoint now) const;
+  bool must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target, TimePoint now) const;
 
   std::map<ModelVersionId, BlockedVersion> blocked_versions_;
   std::map<ModelVersionId, WidespreadExpiry> widespread_expiries_;

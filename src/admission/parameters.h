@@ -13,6 +13,12 @@ namespace twinfer::admission {
 inline constexpr Duration kDefaultLatencyTarget = std::chrono::seconds(3);
 // The least ratio of the target to the idle latency. With a ratio of 1, a slow model would run one scan at a time.
 inline constexpr double kMinTargetRatio = 1.3;
+// A model whose target is this many times another's is *slower*. It gets what the faster one's live scans leave.
+inline constexpr int kSlowerTargetRatio = 2;
+// A scan yields to faster models' scans for this multiple of the time by which its target exceeds the default.
+inline constexpr int kYieldTargetRatio = 3;
+// A slower model keeps this fraction of the supply's time, so that no overload of a faster one starves it.
+inline constexpr double kMinSupplyFraction = 0.1;
 // The fraction of the slack (target - idle latency) that bulk scans may fill. Live scans keep the other half.
 inline constexpr double kSpareFraction = 0.5;
 

@@ -305,7 +305,13 @@ void Client::check_expiry(PendingRequest& pending) {
   const auto& [pair_id, attempt] =
       *std::ranges::max_element(pending.attempts, {}, [](const auto& entry) { return entry.second->is_accepted(); });
   const bool is_accepted = attempt->is_accepted();
-  const Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
+  Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
+  if (is_accepted && loop_.get_time() - pending.submission_time >= timeout) {
+    const admission::PairLoad load =
+        attempt->get_channel().get_state(pending.request.version->id).load.value_or(admission::PairLoad());
+    timeout +=
+        admission::kYieldTargetRatio * std::max(load.target - admission::kDefaultLatencyTarget, Duration::zero());
+  }
   if (loop_.get_time() - pending.submission_time >= timeout) {
     finish_request(pending, make_error(ErrorCode::kDeadlineExceeded, "pair {} did not {} the scan within {} s", pair_id,
                                        is_accepted ? "finish" : "accept", to_seconds(timeout)));

@@ -22,7 +22,8 @@ namespace twinfer::client {
 struct ClientOptions {
   // Unanswered requests. More are refused at once.
   size_t max_request_count = 1024;
-  // How long past the deadline an accepted attempt may run while its servers stay responsive.
+  // How long past the deadline an accepted attempt may run while its servers stay responsive. A model with a high
+  // latency target gets more.
   Duration completion_timeout = std::chrono::seconds(120);
   // By model name: the only version that resolve_model() returns, whichever is active.
   std::map<std::string, ModelVersionId> pinned_versions;

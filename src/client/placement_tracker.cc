@@ -5,12 +5,6 @@
 #include "placement/assignment.h"
 
 namespace twinfer::client {
-namespace {
-
-// A load costs a pair seconds, so a burst that the model's pairs serve within the target starts none.
-constexpr Duration kOverflowDelay = admission::kDefaultLatencyTarget;
-
-}  // namespace
 
 void PlacementTracker::set_placement(const std::string& model_name, std::set<PairId> pair_ids) {
   if (pair_ids.empty()) {
@@ -25,6 +19,14 @@ const PlacementTracker::Placement* PlacementTracker::find_placement(const model:
   return entry == placements_.end() ? nullptr : &entry->second;
 }
 
+Duration PlacementTracker::get_target(const model::ModelVersion& version) const {
+  Duration target = admission::kDefaultLatencyTarget;
+  for (const PairChannel* channel : pool_.get_channels()) {
+    target = std::max(target, channel->get_state(version.id).load.value_or(admission::PairLoad()).target);
+  }
+  return target;
+}
+
 bool PlacementTracker::is_host(PairId pair_id, const model::ModelVersion& version) const {
   const Placement* placement = find_placement(version);
   const PairChannel* channel = pool_.find_channel(pair_id);
@@ -33,14 +35,15 @@ bool PlacementTracker::is_host(PairId pair_id, const model::ModelVersion& versio
 }
 
 bool PlacementTracker::is_eligible(PairId pair_id, const model::ModelVersion& version, Duration wait_time) const {
-  return is_host(pair_id, version) || wait_time >= admission::kMinBacklogAge ||
+  return is_host(pair_id, version) || wait_time >= kUnrestrictedTargetCount * get_target(version) ||
          list_overflow_pairs(*find_placement(version), version, wait_time).contains(pair_id);
 }
 
 // All clients walk the pairs in one order, so that an overload makes one further pair at a time load the version.
 std::set<PairId> PlacementTracker::list_overflow_pairs(const Placement& placement, const model::ModelVersion& version,
                                                        Duration wait_time) const {
-  if (wait_time < kOverflowDelay &&
+  // A load costs a pair seconds, so a burst that the model's pairs serve within the target starts none.
+  if (wait_time < get_target(version) &&
       std::ranges::any_of(placement.pair_ids, [this](PairId pair_id) { return pool_.may_serve(pair_id); })) {
     return {};
   }

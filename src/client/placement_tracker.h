@@ -16,6 +16,8 @@ class PlacementTracker {
  public:
   // A client stays connected to a model's pairs for this long after its last request.
   static constexpr Duration kUseTimeout = std::chrono::minutes(10);
+  // After this many latency targets, a request may go to any pair.
+  static constexpr int kUnrestrictedTargetCount = 5;
 
   PlacementTracker(EventLoop& loop, const PairPool& pool) : loop_(loop), pool_(pool) {}
 
@@ -39,6 +41,8 @@ class PlacementTracker {
   };
 
   const Placement* find_placement(const model::ModelVersion& version) const;
+  // The highest that a connected pair reports.
+  Duration get_target(const model::ModelVersion& version) const;
   // The pairs outside the placement, by descending affinity, that a request may use after `wait_time`.
   std::set<PairId> list_overflow_pairs(const Placement& placement, const model::ModelVersion& version,
                                        Duration wait_time) const;

@@ -12,6 +12,8 @@ constexpr size_t kMaxPendingRequestCount = 8;
 // From the answers of a majority, which show every confirmed record. A stalled server must not delay a rollback.
 constexpr Duration kListingTimeout = std::chrono::seconds(10);
 constexpr Duration kPreparationTimeout = std::chrono::seconds(30);
+// No server may delay a rollback for longer.
+constexpr Duration kMaxPreparationExtension = std::chrono::minutes(10);
 constexpr Duration kPreparationPollInterval = std::chrono::milliseconds(100);
 // An activation does not wait for the slowest of this many pairs, which clients then avoid.
 constexpr size_t kPairsPerUnpreparedPair = 8;
@@ -228,7 +230,9 @@ void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId v
                                    Callback<void(bool)> on_done) {
   lacks_bundles_.assign(call_.get_servers().size(), std::nullopt);
   unplaced_indexes_.clear();
-  loop_.post_after(kPreparationTimeout, call_timer_.bind_callback([this] { call_.finish_open_servers(); }));
+  preparation_start_time_ = loop_.get_time();
+  preparation_extension_ = {};
+  schedule_preparation_timeout(kPreparationTimeout);
   call_.call_servers([=, this](Server& server) { poll_preparation(server, version_id); },
                      [this, on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
                        call_timer_.cancel_callbacks();
@@ -240,10 +244,20 @@ void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId v
                      });
 }
 
+void Publisher::schedule_preparation_timeout(Duration delay) {
+  loop_.post_after(delay, call_timer_.bind_callback([this] {
+    const Duration remaining_time =
+        preparation_start_time_ + kPreparationTimeout + preparation_extension_ - loop_.get_time();
+    remaining_time > Duration::zero() ? schedule_preparation_timeout(remaining_time) : call_.finish_open_servers();
+  }));
+}
+
 void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   wire::VendorRequest request;
   request.set_version_id_to_prepare(version_id.to_bytes());
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
+    preparation_extension_ = std::clamp<Duration>(std::chrono::milliseconds(response.preparation_extension_ms()),
+                                                  preparation_extension_, kMaxPreparationExtension);
     // A pair may serve nothing for a moment, in an overload or a short outage, so its previous answer stays.
     if (response.is_unplaced()) {
       unplaced_indexes_.insert(server.index);

@@ -36,10 +36,10 @@ class Publisher {
 
   // Signs `change` and adds it to its name's records. An activation or a retirement gets the name of its version.
   // `change.sequence` is a minimum. It should be the wall-clock time, which orders the record after those that the
-  // servers have lost or rejected. An activation that replaces another version first waits, for at most 30 s, until the
-  // pairs have bundles of the new one. With `requires_bundles`, it fails if none has any. A retirement of the active
-  // version fails unless it is forced, and `listing` shows that version as activated. Any change fails if it would undo
-  // one that is later than `listing.baseline`.
+  // servers have lost or rejected. An activation that replaces another version first waits, for at most 30 s or
+  // longer for a slow model, until the pairs have bundles of the new one. With `requires_bundles`, it fails if none has
+  // any. A retirement of the active version fails unless it is forced, and `listing` shows that version as activated.
+  // Any change fails if it would undo one that is later than `listing.baseline`.
   void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
                       bool requires_bundles = true);
   // For the names in `listing`, signs again each of the organisation's records, so that it outlives the previous
@@ -62,6 +62,7 @@ class Publisher {
   Result<model::LifecycleRecord> complete_change(const ModelListing& listing, model::LifecycleRecord change) const;
   // Passes on whether no leader has reported a bundle of the version.
   void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Callback<void(bool)> on_done);
+  void schedule_preparation_timeout(Duration delay);
   void poll_preparation(Server& server, ModelVersionId version_id);
   // `was_activated`: the listing showed the record's version as activated.
   void propose_change(const Baseline& baseline, const model::LifecycleRecord& record, bool was_activated,
@@ -83,6 +84,8 @@ class Publisher {
   std::vector<UploadState> uploads_;  // By server index.
   // By server index: the last answer of a leader whose pair serves any version.
   std::vector<std::optional<bool>> lacks_bundles_;
+  TimePoint preparation_start_time_;
+  Duration preparation_extension_{};       // The highest that a leader has asked for.
   std::set<size_t> unplaced_indexes_;      // Of the leaders that need not prepare the activation.
   std::set<std::string> skipped_records_;  // Of the renewal: the descriptions of revoked records.
   Lifetime call_timer_;

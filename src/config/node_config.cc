@@ -204,6 +204,10 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   table.read_integer("max_running_scan_count", server.max_running_scan_count, 1, 4096);
   table.read_integer("max_queued_scans_per_hospital", server.max_queued_scans_per_hospital, 1, 4096);
   table.read_seconds("latency_target_s", server.latency_target);
+  TableReader targets = table.read_table("model_latency_targets_s");
+  for (const std::string& model_name : targets.get_keys()) {
+    targets.read_seconds(model_name, server.model_latency_targets[model_name]);
+  }
   table.read_seconds("partner_silence_timeout_s", server.partner_silence_timeout);
   table.read_seconds("session_timeout_s", server.session_timeout);
   table.read_seconds("bundle_timeout_s", server.bundle_timeout);

@@ -82,6 +82,7 @@ struct ServerConfig {
   size_t max_queued_scans_per_hospital = 64;
   // The leader admits no more scans than it can finish within this time.
   Duration latency_target = std::chrono::seconds(3);
+  std::map<std::string, Duration> model_latency_targets;  // By model name.
 
   // Silence of the partner after which the server stops admitting, and after which it ends the session.
   Duration partner_silence_timeout = std::chrono::milliseconds(500);

@@ -185,12 +185,14 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
     wire::VendorResponse response;
     const bool is_available = store_.get_shares().is_owner(peer.organisation, version_id);
-    if (is_available && !needs_preparation_(version_id)) {
+    const std::optional<Duration> extension = is_available ? plan_preparation_(version_id) : Duration::zero();
+    if (!extension) {
       response.set_is_prepared(true);
       response.set_is_unplaced(true);
       send_response(peer_id, response);
       return {};
     }
+    response.set_preparation_extension_ms(static_cast<uint32_t>(*extension / std::chrono::milliseconds(1)));
     const bool is_prepared = is_available && prepare_activation_(version_id);
     // Final, even if the pair serves nothing.
     const bool is_abandoned = !is_prepared && (!is_available || abandon_preparation_(version_id));

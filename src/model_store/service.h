@@ -40,9 +40,10 @@ class ModelService {
   void set_idle_check(Callback<bool(ModelVersionId)> serves_no_version) {
     serves_no_version_ = std::move(serves_no_version);
   }
-  // `needs_preparation` returns whether this pair is among those that serve the stored version's model.
-  void set_placement_check(Callback<bool(ModelVersionId)> needs_preparation) {
-    needs_preparation_ = std::move(needs_preparation);
+  // `plan_preparation` returns nothing unless this pair is among those that serve the stored version's model. Otherwise
+  // it returns by how much the preparation may exceed the usual time.
+  void set_preparation_planner(Callback<std::optional<Duration>(ModelVersionId)> plan_preparation) {
+    plan_preparation_ = std::move(plan_preparation);
   }
 
  private:
@@ -66,7 +67,7 @@ class ModelService {
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
   Callback<bool(ModelVersionId)> serves_no_version_ = [](ModelVersionId) { return false; };
-  Callback<bool(ModelVersionId)> needs_preparation_ = [](ModelVersionId) { return true; };
+  Callback<std::optional<Duration>(ModelVersionId)> plan_preparation_ = [](ModelVersionId) { return Duration::zero(); };
 };
 
 struct ModelQueryResponse {

@@ -169,6 +169,7 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
       loop_.request_stop();
     } else {
       spdlog::info("draining");
+      signals_.set_exit_timeout(service_->get_drain_timeout() + kShutdownTimeout);  // It follows the stored models.
       service_->start_draining([this] { loop_.request_stop(); });
     }
   }

@@ -38,18 +38,20 @@ void SignalWatcher::stop_delivery() {
 }
 
 void SignalWatcher::watch_signals(const std::stop_token& stop, const std::function<void(int)>& on_signal) {
-  std::optional<std::chrono::steady_clock::time_point> exit_time;
+  std::optional<std::chrono::steady_clock::time_point> signal_time;
+  auto forced_exit_time = std::chrono::steady_clock::time_point::max();
   while (true) {
-    const int signal = sigtimedwait(&signals_, nullptr, exit_time ? &kExitPollInterval : nullptr);
+    const int signal = sigtimedwait(&signals_, nullptr, signal_time ? &kExitPollInterval : nullptr);
     const auto now = std::chrono::steady_clock::now();
     if (stop.stop_requested()) {
       return;
     }
-    if (exit_time && now >= *exit_time) {
+    if (signal_time && now >= std::min(forced_exit_time, *signal_time + exit_timeout_.load())) {
       std::_Exit(EXIT_FAILURE);  // A log entry could block on the same disk.
     }
     if (signal == SIGTERM || signal == SIGINT) {
-      exit_time = exit_time ? std::min(*exit_time, now + kSecondSignalTimeout) : now + exit_timeout_.load();
+      forced_exit_time = signal_time ? std::min(forced_exit_time, now + kSecondSignalTimeout) : forced_exit_time;
+      signal_time = signal_time.value_or(now);
     }
     if (const std::lock_guard lock(mutex_); signal > 0 && loop_ != nullptr) {
       loop_->post([on_signal, signal] { on_signal(signal); });

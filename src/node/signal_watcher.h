@@ -19,7 +19,7 @@ class SignalWatcher {
   ~SignalWatcher();
 
   // Ends the process with status 1 if this object outlives the first SIGTERM or SIGINT by `timeout`, or a second one by
-  // 0.5 s. No blocked thread can delay that.
+  // 0.5 s. No blocked thread can delay that. A call after the signal still applies.
   void set_exit_timeout(Duration timeout) { exit_timeout_ = timeout; }
 
   // Posts `on_signal` for each signal, including those that arrived since the construction.

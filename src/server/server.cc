@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "protocol/plan_memory.h"
+#include "server/latency_target.h"
 #include "server/model_admission.h"
 #include "supply/known_answer.h"
 #include "wire/evaluation.h"
@@ -13,6 +14,8 @@ namespace twinfer::server {
 namespace {
 
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
+// A weight mask and a study's bundles take up to this many of a model's latency targets.
+constexpr int kPreparationTargetCount = 10;
 // From a session's start. By then it has loaded the versions that it needs.
 constexpr Duration kWeightRetentionTime = std::chrono::seconds(10);
 // A share file and its parsed copy are outside the memory account, which leaves a third of the limit for them.
@@ -111,7 +114,11 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
   catalog_.add_change_listener([this] { placement_.update_assignment(); });
   model_store_.set_inventory_extension(std::bind_front(&ModelPlacement::extend_inventory, &placement_));
   model_replicator_.set_inventory_listener(std::bind_front(&ModelPlacement::merge_gossip, &placement_));
-  model_service_.set_placement_check([this](ModelVersionId version_id) { return serves_model_of(version_id); });
+  model_service_.set_preparation_planner([this](ModelVersionId version_id) {
+    return serves_model_of(version_id) ? std::optional(get_timeout_extension(
+                                             config_, *catalog_.find_version(version_id), kPreparationTargetCount))
+                                       : std::nullopt;
+  });
   model_service_.set_idle_check([this](ModelVersionId version_id) {
     const wire::LoadReport report = report_load();
     const auto has_bundles = [](const wire::VersionLoad& version) { return version.bundle_count() > 0; };
@@ -306,12 +313,20 @@ void Server::update_metrics() {
   }
 }
 
+Duration Server::get_drain_timeout() const {
+  Duration extension{};
+  for (const auto& [version_id, model] : catalog_.get_versions()) {
+    extension = std::max(extension, get_timeout_extension(config_, *model, /*target_count=*/2));
+  }
+  return config_.drain_timeout + extension;
+}
+
 void Server::start_draining(Task on_drained) {
   connector_.reset();
   if (session_ != nullptr) {
     session_->start_draining();
   }
-  poll_drain(context_.loop.get_time() + config_.drain_timeout, std::move(on_drained));
+  poll_drain(context_.loop.get_time() + get_drain_timeout(), std::move(on_drained));
 }
 
 void Server::poll_drain(TimePoint deadline, Task on_drained) {

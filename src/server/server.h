@@ -46,7 +46,8 @@ class Server {
   Status start_trace(std::weak_ptr<pipeline::Trace> trace);
   // Refuses new attempts. Calls `on_drained` once the accepted ones are answered, or have failed at the drain timeout.
   void start_draining(Task on_drained);
-  Duration get_drain_timeout() const { return config_.drain_timeout; }
+  // It is longer than `drain_timeout_s` if a stored version has a higher latency target than the default.
+  Duration get_drain_timeout() const;
 
   // Applies a reloaded cluster file, which lists this server under the same party.
   void set_cluster(config::ClusterConfig cluster);

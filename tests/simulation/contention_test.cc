@@ -411,6 +411,66 @@ TEST_F(SimulationTest, StoredVersionsStayWithinALoweredMemoryLimit) {
   EXPECT_LE(follower.process->loop.memory.peak_bytes, follower.config.node.memory_limit_bytes);
 }
 
+// On this link, the large model takes about 15 times as long as the tiny one.
+class SlowModelTest : public SimulationTest, public ::testing::WithParamInterface<size_t> {
+ protected:
+  SlowModelTest() {
+    scenario_.dealer_count = GetParam();
+    scenario_.hospital_count = 3;
+    scenario_.peer_link = {.delay = 80ms, .bandwidth_mbit_s = 4};
+    scenario_.planned_link = {.round_trip_ms = 160, .bandwidth_mbit_s = 4};
+    scenario_.server.tile_element_count = 1024;
+    if (getenv("BASE")) scenario_.server.model_latency_targets["large"] = 3s;
+  }
+
+  void start_with_large_model() {
+    start_simulation();
+    ASSERT_TRUE(simulation_->publish_model("large", ModelKind::kScaledResNet, true));
+    simulation_->run_for(60s);
+  }
+  size_t count_results(size_t hospital_index, Duration max_latency) {
+    return std::ranges::count_if(simulation_->get_hospital(hospital_index).get_history(),
+                                 [=](const RequestRecord& record) {
+                                   return record.status == client::RequestStatus::kSucceeded &&
+                                          *record.response_time - record.submission_time <= max_latency;
+                                 });
+  }
+};
+
+TEST_P(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
+  start_with_large_model();
+  for (size_t index = 0; index < 240; ++index) {
+    while (simulation_->get_hospital(1).get_open_request_count() < 12) {
+      simulation_->get_hospital(1).submit_model_scan("large", 600s, Priority::kLive);
+    }
+    simulation_->get_hospital(0).submit_scan(10s, Priority::kLive);
+    simulation_->run_for(250ms);
+  }
+  simulation_->run_for(3s);
+  fmt::print("timely: {} of 240; large: {}\n", count_results(0, 3s), count_results(1, 1h));
+  EXPECT_EQ(count_results(0, 3s), 240);
+  EXPECT_GE(count_results(1, 1h), 3);
+  EXPECT_EQ(get_checker().get_violation().value_or(""), "");
+}
+
+TEST_P(SlowModelTest, ItsFirstScanGetsNoSecondAttemptAndOutlastsADrain) {
+  scenario_.pair_count = 2;
+  scenario_.server.drain_timeout = 2s;
+  start_with_large_model();
+  offer_load(4, 2s);
+  simulation_->run_for(3s);
+  simulation_->get_hospital(1).submit_model_scan("large", 10s, Priority::kLive);
+  simulation_->run_for(3s);
+  for (const size_t index : {0, 2}) {
+    simulation_->start_fault({.kind = FaultKind::kServerDrain, .server_index = index});
+  }
+  simulation_->run_for(30s);
+  EXPECT_EQ(count_results(1, 20s), 1);
+  EXPECT_EQ(simulation_->get_hospital(1).get_history().front().attempt_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(DealerCounts, SlowModelTest, ::testing::Values(0, 2));
+
 // Each request ends before its client sends a probe, so the leader sees only the demand.
 TEST_F(SimulationTest, RequestsWithAShortDeadlineClaimMemory) {
   scenario_.dealer_count = 0;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "server/latency_target.h"
 #include "server/wire_format.h"
 #include "supply/two_party_source/two_party_source.h"
 
@@ -166,12 +167,23 @@ void BundleInventory::update_demand() {
 }
 
 void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
+  // The slots take at most half of the memory that the models leave; running scans get the rest.
+  const size_t max_bytes = loader_.get_working_bytes() / 2;
+  // No demand for a slower model takes a faster one's slots.
+  const size_t planned_bytes = update_group_plans(running_bundle_bytes, /*is_slower=*/false, max_bytes);
+  update_group_plans(running_bundle_bytes, /*is_slower=*/true, max_bytes - std::min(max_bytes, planned_bytes));
+}
+
+size_t BundleInventory::update_group_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes, bool is_slower,
+                                           size_t max_bytes) {
   const config::ServerConfig& config = session_.server.config;
+  std::vector<SessionVersion*> group;
   std::vector<admission::VersionSupply> supplies;
-  for (const auto& [version_id, version] : versions_) {
-    if (version.pool == nullptr) {
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool == nullptr || has_faster_version(version) != is_slower) {
       continue;
     }
+    group.push_back(&version);
     const VersionPool& pool = *version.pool;
     const size_t running_bytes = running_bundle_bytes.contains(version_id) ? running_bundle_bytes.at(version_id) : 0;
     // Each server has each role in half of the bundles.
@@ -186,17 +198,64 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
                         .running_bundle_count = static_cast<double>(running_bytes) /
                                                 std::max(static_cast<double>(pool.get_bundle_bytes()), 1.0)});
   }
-  // The slots take at most half of the memory that the models leave; running scans get the rest.
-  const size_t max_bytes = loader_.get_working_bytes() / 2;
   const std::vector<admission::OrderPlan> plans = admission::plan_orders(
       supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_, config.pool_triple_count});
-  auto plan = plans.begin();
-  for (auto& [version_id, version] : versions_) {
-    if (version.pool != nullptr) {
-      version.plan = *plan++;
-      version.pool->pace_refill(version.plan);
+  size_t planned_bytes = 0;
+  for (size_t index = 0; index < group.size(); ++index) {
+    group[index]->plan = plans[index];
+    group[index]->pool->pace_refill(plans[index]);
+    planned_bytes += plans[index].target_slot_count * supplies[index].slot_bytes;
+  }
+  return planned_bytes;
+}
+
+bool BundleInventory::is_faster(const SessionVersion& other, const SessionVersion& version) const {
+  const auto get_target = [this](const SessionVersion& entry) {
+    return get_planned_target(session_.server.config, *entry.pool->get_model().served);
+  };
+  return other.pool != nullptr && (other.demand.is_active() || other.demand.has_live_requests()) &&
+         admission::kSlowerTargetRatio * get_target(other) <= get_target(version);
+}
+
+bool BundleInventory::has_faster_version(const SessionVersion& version) const {
+  return std::ranges::any_of(versions_, [&](const auto& entry) { return is_faster(entry.second, version); });
+}
+
+size_t BundleInventory::get_faster_reserve_bytes(const SessionVersion& version) const {
+  size_t bundle_bytes = 0;
+  size_t scan_bytes = 0;
+  for (const auto& [version_id, other] : versions_) {
+    if (is_faster(other, version)) {
+      const size_t target_count = other.plan.target_slot_count;
+      bundle_bytes +=
+          (target_count - std::min(target_count, other.pool->get_slot_count())) * other.pool->get_bundle_bytes() / 2;
+      scan_bytes = std::max(scan_bytes, other.pool->get_model().tiled->scan_memory_bytes);
     }
   }
+  return bundle_bytes + 2 * admission::kStudyScanCount * scan_bytes;
+}
+
+size_t BundleInventory::get_scan_memory_bytes(ModelVersionId version_id) const {
+  const SessionVersion& version = versions_.at(version_id);
+  const size_t available_bytes = get_available_bytes(version_id);
+  return available_bytes -
+         std::min(available_bytes, version.has_running_scan() ? get_faster_reserve_bytes(version) : 0);
+}
+
+// Backfill and slower models wait while live scans need the supply at its full speed. A pair generates its orders in
+// sequence and cannot abort one, so they also have only one open order.
+bool BundleInventory::must_yield_supply(const SessionVersion& version, const SessionVersion& other) const {
+  if (other.pool == nullptr || !other.demand.has_live_requests() ||
+      !(version.demand.has_only_backfill() || is_faster(other, version))) {
+    return false;
+  }
+  if (!session_.source.can_abort_work() && version.pool->get_oldest_order_time() != TimePoint::max()) {
+    return true;
+  }
+  const bool is_starved = !version.demand.has_only_backfill() &&
+                          version.supply_time_s < admission::kMinSupplyFraction * other.supply_time_s;
+  return !is_starved && other.plan.pacing_duration == Duration::zero() &&
+         other.pool->get_oldest_order_time() != TimePoint::max();
 }
 
 // Without dealers, a version's first weight mask and bundle occupy the cores and the link for seconds. Versions
@@ -224,15 +283,10 @@ bool BundleInventory::must_defer_order(const SessionVersion& version) const {
   if (pool.has_running_scan() && pool.get_slot_count() > fitting_count + reserve_count) {
     return true;
   }
-  // Backfill waits while live scans need the supply at its full speed. A pair generates its orders in sequence and
-  // cannot abort one, so backfill leaves one of its two orders to them.
-  const bool has_blocking_order = !session_.source.can_abort_work() && pool.get_oldest_order_time() != TimePoint::max();
-  return version.demand.has_only_backfill() && std::ranges::any_of(versions_, [&](const auto& entry) {
-           const SessionVersion& other = entry.second;
-           return other.demand.has_live_requests() && other.pool != nullptr &&
-                  (has_blocking_order || (other.plan.pacing_duration == Duration::zero() &&
-                                          other.pool->get_oldest_order_time() != TimePoint::max()));
-         });
+  const size_t reserve_bytes = get_faster_reserve_bytes(version);
+  return (reserve_bytes > 0 && pool.get_slot_count() > 0 &&
+          memory_.get_free_bytes() < pool.get_next_scan_bytes() + reserve_bytes) ||
+         std::ranges::any_of(versions_, [&](const auto& entry) { return must_yield_supply(version, entry.second); });
 }
 
 Status BundleInventory::order_bundles() {
@@ -288,9 +342,10 @@ Status BundleInventory::order_triples() {
   for (auto& [version_id, version] : versions_) {
     if (version.demand.is_unmet() ||
         (version.pool != nullptr && 2 * version.pool->get_opened_count() < version.plan.target_slot_count)) {
-      return {};
-    }
-    if (version.pool != nullptr) {
+      if (version.pool == nullptr || !has_faster_version(version)) {
+        return {};
+      }
+    } else if (version.pool != nullptr) {
       open_count += version.pool->get_triples().get_open_count();
       candidates.push_back(&version);
     }

@@ -36,6 +36,8 @@ class BundleInventory {
   // Requires a loaded version.
   const admission::OrderPlan& get_plan(ModelVersionId version_id) const { return versions_.at(version_id).plan; }
   size_t get_available_bytes(ModelVersionId version_id) const { return arbiter_.get_available_bytes(version_id); }
+  // The same, less what a loaded version's further scans must leave to faster models.
+  size_t get_scan_memory_bytes(ModelVersionId version_id) const;
   // Those that are loaded, or that clients wait for.
   std::vector<ModelVersionId> list_versions() const;
   Status check_version(ModelVersionId version_id) const { return loader_.check_version(version_id); }
@@ -48,6 +50,15 @@ class BundleInventory {
  private:
   void update_demand();
   void update_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
+  // Of the versions that have, or that lack, a faster one. Returns the memory of their slots.
+  size_t update_group_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes, bool is_slower,
+                            size_t max_bytes);
+  // Whether `other` is loaded and in use, and has a much lower latency target than the loaded `version`.
+  bool is_faster(const SessionVersion& other, const SessionVersion& version) const;
+  bool has_faster_version(const SessionVersion& version) const;
+  // For the missing bundles and two studies of the faster versions.
+  size_t get_faster_reserve_bytes(const SessionVersion& version) const;
+  bool must_yield_supply(const SessionVersion& version, const SessionVersion& other) const;
   bool must_defer_start(const SessionVersion& version) const;
   bool must_defer_order(const SessionVersion& version) const;
   Status order_bundles();

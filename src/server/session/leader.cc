@@ -1,5 +1,6 @@
 #include "server/session/leader.h"
 
+#include "server/latency_target.h"
 #include "wire/load_codec.h"
 
 namespace twinfer::server {
@@ -113,14 +114,17 @@ admission::ScanCost Leader::get_cost(const VersionPool& pool) const {
   const size_t supply_bytes =
       (session_.server.has_dealers() ? 0 : model.cost.bundle_transfer_bytes) +
       (cost.weight_mask_bytes + model.cost.mask_peer_bytes) / session_.server.config.scans_per_weight_mask;
-  return {model.served->version->id, static_cast<double>(cost.peer_bytes), static_cast<double>(supply_bytes)};
+  return {model.served->version->id, static_cast<double>(cost.peer_bytes), static_cast<double>(supply_bytes),
+          get_planned_target(session_.server.config, *model.served),
+          get_planned_latency(session_.server.config, *model.served)};
 }
 
 admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
   const ServerContext& server = session_.server;
   const VersionPool* pool = inventory_.find_pool(version_id);
   if (pool == nullptr) {
-    return {.target = server.config.latency_target};
+    const auto stored = server.catalog.find_version(version_id);
+    return {.target = stored == nullptr ? server.config.latency_target : get_planned_target(server.config, *stored)};
   }
   admission::PairLoad load = tracker_.get_load(get_cost(*pool), get_time());
   size_t max_scan_count = server.config.max_running_scan_count;
@@ -129,7 +133,8 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
     max_scan_count = std::min(max_scan_count, (kSerialBatchCount + 1) * get_max_batch_size());
     load.backlog = load.scan_time = Duration::zero();
   }
-  const size_t fitting_count = inventory_.get_available_bytes(version_id) / pool->get_model().tiled->scan_memory_bytes;
+  const size_t fitting_count =
+      inventory_.get_scan_memory_bytes(version_id) / pool->get_model().tiled->scan_memory_bytes;
   load.set_resources(
       {{{pool->get_usable_count(load.running_count == 0), inventory_.get_plan(version_id).target_slot_count},
         {fitting_count, fitting_count + load.running_count},
@@ -229,9 +234,10 @@ Status Leader::propose_batch(Batch batch) {
     record.bundles.push_back({scan.attempt->get_request().id, scan.bundle_id});
   }
 
-  const TimePoint order_time = session_.server.pipeline_options.interleaving
-                                   ? tracker_.get_idle_finish_time(record.version_id, get_time())
-                                   : get_time();
+  const TimePoint order_time =
+      session_.server.pipeline_options.interleaving
+          ? tracker_.get_order_time(get_cost(*inventory_.find_pool(record.version_id)), get_time())
+          : get_time();
   batch.priority = static_cast<uint64_t>((order_time - start_time_) / std::chrono::microseconds(1)) +
                    static_cast<uint64_t>(batch_id);
   wire::PeerProposal proposal;
