@@ -79,6 +79,20 @@ def test_usage_is_counted_per_hospital_and_model_and_survives_restarts(start_clu
         assert read_usage(cluster, *archive_flags, check=False) == expected
 
 
+def test_usage_names_each_version(start_cluster, model, scans):
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        expected = {}
+        for scan_count in (2, 3):
+            output = run_command(cluster, "model", "publish", model, "--new-version", "--activate", "--json").stdout
+            expected[json.loads(output)["model_version"]] = scan_count
+            infer_scans(cluster, scans[:scan_count], "hospital1")
+        counts = Counter()
+        for row in json.loads(run_command(cluster, "usage", "--json", "--by-version").stdout)["usage"]:
+            counts[row["model_version"]] += row["request_count"]
+        assert counts == expected
+        assert all(version in run_command(cluster, "usage", "--by-version").stdout for version in expected)
+
+
 def test_the_attempts_survive_the_loss_of_one_disk_per_pair(start_cluster, model, scans):
     with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
         cluster.publish_model(model)

@@ -11,6 +11,8 @@ struct AuditOptions {
   std::vector<std::filesystem::path> sources;
   std::string cluster_directory;
   std::filesystem::path export_path;
+  std::filesystem::path previous_export_path;
+  std::filesystem::path index_path;
   double max_unmatched_fraction = 0;
   bool prints_json = false;
 };
@@ -78,13 +80,19 @@ Status run_audit(const AuditOptions& options) {
   if (sources.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "expected exports, data directories or --directory");
   }
-  TWINFER_ASSIGN_OR_RETURN(const ledger::AuditReport report, ledger::audit_ledgers(sources));
+  TWINFER_ASSIGN_OR_RETURN(const ledger::AuditReport report, ledger::audit_ledgers(sources, options.index_path));
   TWINFER_RETURN_IF_ERROR(print_report(report, sources.size(), options.prints_json));
   if (report.unattributed_export_count > 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} exports do not show one party, as those of release 0.1.0, so they may all come from one "
                       "operator. Have each operator merge its own with a current export",
                       report.unattributed_export_count);
+  }
+  if (report.missing_record_count > 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the index lacks {} records although it has later ones of their sessions; add the omitted "
+                      "exports, or complete ones",
+                      report.missing_record_count);
   }
   TWINFER_RETURN_IF_ERROR(check_both_parties(report, sources.size()));
   // The directory of a stopped server may lag until it catches up.
@@ -96,7 +104,8 @@ Status run_audit(const AuditOptions& options) {
 }
 
 Status run_export(const AuditOptions& options) {
-  TWINFER_ASSIGN_OR_RETURN(const auto report, ledger::export_ledgers(options.sources, options.export_path));
+  TWINFER_ASSIGN_OR_RETURN(const auto report,
+                           ledger::export_ledgers(options.sources, options.export_path, options.previous_export_path));
   return print_report(report, options.sources.size(), options.prints_json);
 }
 
@@ -111,6 +120,8 @@ void add_audit_command(CLI::App& parent) {
       "or if an export does not show its party.\n\n"
       "Examples:\n  twinfer audit operator0.export operator1.export\n  twinfer audit --directory /tmp/cluster --json");
   audit.add_option("--directory", options->cluster_directory, "The directory given to `cluster up`");
+  audit.add_option("--index", options->index_path,
+                   "A file that keeps the records of all audits, so that each needs only the new ones");
   audit
       .add_option("--max-unmatched-fraction", options->max_unmatched_fraction,
                   "The records that may be in only one export, such as those between the two exports' times. "
@@ -122,6 +133,8 @@ void add_audit_command(CLI::App& parent) {
   CLI::App& ledger = *parent.add_subcommand("ledger", "Work with ledgers")->require_subcommand(1)->footer(example);
   CLI::App& exporter = *ledger.add_subcommand("export", "Merge ledgers into one file for `audit`")->footer(example);
   exporter.add_option("--output", options->export_path, "A new file. It holds no secret")->required();
+  exporter.add_option("--after", options->previous_export_path,
+                      "The previous export. The new one omits its records, and needs `audit --index`");
   set_action(exporter, [options] { return run_export(*options); });
 
   for (CLI::App* command : {&audit, &exporter}) {

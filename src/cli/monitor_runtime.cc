@@ -1,5 +1,6 @@
 #include "cli/monitor_runtime.h"
 
+#include "base/machine_resources.h"
 #include "base/system_event_loop.h"
 #include "cli/client_credentials.h"
 #include "cli/command.h"
@@ -10,28 +11,23 @@ namespace twinfer::cli {
 namespace {
 
 constexpr size_t kMaxResponseBytes = size_t{8} << 20;
+// They run the TLS handshakes, of about 5 ms each.
+constexpr size_t kMaxMonitorIoThreadCount = 8;
 
-// Adds `message` to `answer`. Returns whether it has sent a further request.
-Result<bool> handle_message(const transport::Message& message, wire::MonitorRequest request,
-                            transport::Connection& connection, NodeAnswer& answer) {
+// Returns the next request.
+Result<std::optional<wire::MonitorRequest>> handle_message(const transport::Message& message,
+                                                           const identity::Identity& peer,
+                                                           const MonitorExchange& exchange, size_t index,
+                                                           NodeAnswer& answer) {
   if (!answer.status.is_ok()) {
     TWINFER_ASSIGN_OR_RETURN(answer.status, message.parse_header<wire::NodeStatus>());
-    if (connection.get_peer().role != identity::Role::kServer) {
-      return false;
-    }
-  } else {
-    TWINFER_ASSIGN_OR_RETURN(const auto response, message.parse_header<wire::MonitorResponse>());
-    if (response.has_error()) {
-      return decode_error(response.error());
-    }
-    answer.responses.push_back(response);
-    if (response.usage().next_cursor() == 0) {
-      return false;
-    }
-    request.mutable_usage_query()->set_cursor(response.usage().next_cursor());
+    return peer.role == identity::Role::kServer ? std::optional(exchange.create_request(index)) : std::nullopt;
   }
-  connection.send_message(request);
-  return true;
+  TWINFER_ASSIGN_OR_RETURN(const auto response, message.parse_header<wire::MonitorResponse>());
+  if (response.has_error()) {
+    return decode_error(response.error());
+  }
+  return exchange.handle_response(index, response);
 }
 
 }  // namespace
@@ -39,7 +35,7 @@ Result<bool> handle_message(const transport::Message& message, wire::MonitorRequ
 void add_monitor_options(CLI::App& command, MonitorOptions& options) {
   command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
   add_credential_options(command, options.credentials, identity::Role::kMonitor);
-  command.add_option("--timeout-s", options.timeout_s, "For all answers")
+  command.add_option("--timeout-s", options.timeout_s, "For all answers, or from the last page of usage counts")
       ->check(create_range_validator(0.01, 600.0))
       ->capture_default_str();
   command.add_flag("--json", options.prints_json, "Print one JSON object");
@@ -47,15 +43,15 @@ void add_monitor_options(CLI::App& command, MonitorOptions& options) {
 
 Result<std::vector<NodeAnswer>> query_nodes(const MonitorOptions& options, const config::ClusterConfig& cluster,
                                             const std::vector<config::Endpoint>& nodes,
-                                            const wire::MonitorRequest& request) {
+                                            const MonitorExchange& exchange) {
   const auto files = options.credentials.certificate.empty() ? cluster.monitor_credentials : options.credentials;
   TWINFER_ASSIGN_OR_RETURN(const auto credentials,
                            load_client_credentials(options.cluster_path, cluster, files, identity::Role::kMonitor));
   const Duration timeout = from_seconds(options.timeout_s);
   const Error timeout_error = {ErrorCode::kDeadlineExceeded, "no answer within --timeout-s"};
-  std::vector<NodeAnswer> answers(nodes.size(), {timeout_error, {}, timeout_error});
+  std::vector<NodeAnswer> answers(nodes.size(), {timeout_error, timeout_error});
   SystemEventLoop loop;
-  transport::IoThreads io_threads(1);
+  transport::IoThreads io_threads(std::min(get_available_core_count(), kMaxMonitorIoThreadCount));
   TWINFER_ASSIGN_OR_RETURN(
       const auto network, transport::create_tls_network(loop, io_threads, credentials, cluster.trust_store, {timeout}));
   std::map<size_t, std::unique_ptr<transport::Connection>> open_queries;
@@ -69,11 +65,23 @@ Result<std::vector<NodeAnswer>> query_nodes(const MonitorOptions& options, const
       loop.request_stop();
     }
   };
+  Lifetime timer;
+  const auto restart_timer = [&] {
+    timer.cancel_callbacks();
+    loop.post_after(timeout, timer.bind_callback([&loop] { loop.request_stop(); }));
+  };
   for (size_t index = 0; index < nodes.size(); ++index) {
     const auto on_message = [&, index](const transport::Message& message) {
-      const Result<bool> is_open = handle_message(message, request, *open_queries.at(index), answers[index]);
-      if (!is_open.is_ok() || !*is_open) {
-        finish_query(index, is_open.is_ok() ? Status() : is_open.get_error());
+      transport::Connection& connection = *open_queries.at(index);
+      const bool is_response = answers[index].status.is_ok();
+      const auto request = handle_message(message, connection.get_peer(), exchange, index, answers[index]);
+      if (!request.is_ok() || !*request) {
+        finish_query(index, request.is_ok() ? Status() : request.get_error());
+        return;
+      }
+      connection.send_message(**request);
+      if (is_response) {
+        restart_timer();
       }
     };
     const auto on_closed = [&, index](const Error& error) { finish_query(index, error); };
@@ -87,7 +95,7 @@ Result<std::vector<NodeAnswer>> query_nodes(const MonitorOptions& options, const
       open_queries[index] = *std::move(connection);
     });
   }
-  loop.post_after(timeout, [&loop] { loop.request_stop(); });
+  restart_timer();
   loop.run_until_stopped();
   return answers;
 }

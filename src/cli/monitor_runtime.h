@@ -21,13 +21,19 @@ void add_monitor_options(CLI::App& command, MonitorOptions& options);
 
 struct NodeAnswer {
   Result<wire::NodeStatus> status;
-  std::vector<wire::MonitorResponse> responses;  // One per page.
-  Status completion;                             // Fails if a response is missing.
+  Status completion;  // Fails if a response is missing or refused.
 };
 
-// Sends `request` to each server that supports it, and follows the pages of a usage query. Returns one answer per node.
+// By node index. `handle_response` returns the next request to that server, if there is one.
+struct MonitorExchange {
+  std::function<wire::MonitorRequest(size_t)> create_request;
+  std::function<Result<std::optional<wire::MonitorRequest>>(size_t, const wire::MonitorResponse&)> handle_response;
+};
+
+// Runs `exchange` with each node that is a server. Returns one answer per node. The timeout starts again with each
+// further request.
 Result<std::vector<NodeAnswer>> query_nodes(const MonitorOptions& options, const config::ClusterConfig& cluster,
                                             const std::vector<config::Endpoint>& nodes,
-                                            const wire::MonitorRequest& request);
+                                            const MonitorExchange& exchange);
 
 }  // namespace twinfer::cli

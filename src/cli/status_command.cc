@@ -53,11 +53,18 @@ Result<Json> query_fleet(const MonitorOptions& options, const config::ClusterCon
   std::ranges::transform(nodes, std::back_inserter(endpoints), &NodeQuery::endpoint);
   wire::MonitorRequest request;
   request.set_list_gateways(true);
-  TWINFER_ASSIGN_OR_RETURN(const auto answers, query_nodes(options, cluster, endpoints, request));
+  std::vector<std::vector<wire::MonitorResponse>> responses(nodes.size());
+  const auto store_response = [&](size_t index, const wire::MonitorResponse& response) {
+    responses[index].push_back(response);
+    return std::optional<wire::MonitorRequest>();
+  };
+  TWINFER_ASSIGN_OR_RETURN(
+      const auto answers,
+      query_nodes(options, cluster, endpoints, {[&](size_t /*index*/) { return request; }, store_response}));
   std::map<std::string, Json> gateways;  // By their text, since a gateway connects to several servers.
   for (size_t index = 0; index < nodes.size(); ++index) {
     nodes[index].status = answers[index].status;
-    for (const wire::MonitorResponse& response : answers[index].responses) {
+    for (const wire::MonitorResponse& response : responses[index]) {
       for (const auto& gateway : response.gateways().gateways()) {
         Json fields = {{"hospital", gateway.hospital_name()},
                        {"name", gateway.description().gateway_name()},

@@ -16,6 +16,7 @@ struct UsageOptions {
   std::string first_date = "1970-01-01";
   std::string last_date = "9999-12-31";
   std::filesystem::path archive_path;
+  bool is_by_version = false;
 };
 
 Result<uint32_t> parse_day(std::string_view option_name, const std::string& text) {
@@ -40,75 +41,99 @@ Result<wire::UsageQuery> create_query(const UsageOptions& options) {
   return query;
 }
 
-Status merge_page(const wire::UsagePage& page, usage::CounterSet& counters) {
-  for (const wire::UsageCounter& counter : page.counters()) {
-    TWINFER_RETURN_IF_ERROR(usage::validate_counter(counter));
-    counters.merge_counter(counter);
+// A failure of the archive ends the command, and that of a server only its own query.
+Result<std::vector<NodeAnswer>> collect_counters(const UsageOptions& options, const config::ClusterConfig& cluster,
+                                                 const std::vector<config::Endpoint>& servers, wire::UsageQuery query,
+                                                 usage::CounterStore& archive) {
+  if (!options.archive_path.empty()) {  // A checkpoint covers all days.
+    query.set_first_day(0);
+    query.set_last_day(UINT32_MAX);
   }
-  return {};
-}
-
-Status merge_answer(const NodeAnswer& answer, usage::CounterSet& counters) {
-  for (const wire::MonitorResponse& response : answer.responses) {
-    TWINFER_RETURN_IF_ERROR(merge_page(response.usage(), counters));
+  std::vector<wire::MonitorRequest> requests(servers.size());
+  for (size_t index = 0; index < servers.size(); ++index) {
+    wire::UsageQuery& server_query = *requests[index].mutable_usage_query() = query;
+    TWINFER_ASSIGN_OR_RETURN(*server_query.mutable_checkpoint(), archive.read_checkpoint(servers[index].identity.name));
   }
-  TWINFER_RETURN_IF_ERROR(answer.completion);
-  return answer.responses.empty() ? Error{ErrorCode::kFailedPrecondition, "its release counts no usage"} : Status();
+  Status archive_status;
+  const auto merge_page = [&](size_t index,
+                              const wire::MonitorResponse& response) -> Result<std::optional<wire::MonitorRequest>> {
+    const wire::UsagePage& page = response.usage();
+    for (const wire::UsageCounter& counter : page.counters()) {
+      TWINFER_RETURN_IF_ERROR(usage::validate_counter(counter));
+    }
+    archive_status = archive_status.is_ok() ? archive.merge_page(servers[index].identity.name, page) : archive_status;
+    TWINFER_RETURN_IF_ERROR(archive_status);
+    requests[index].mutable_usage_query()->set_cursor(page.next_cursor());
+    *requests[index].mutable_usage_query()->mutable_checkpoint() = page.checkpoint();
+    return page.next_cursor() == 0 ? std::nullopt : std::optional(requests[index]);
+  };
+  auto answers =
+      query_nodes(options.monitor, cluster, servers, {[&](size_t index) { return requests[index]; }, merge_page});
+  return archive_status.is_ok() ? std::move(answers) : add_context(archive_status.get_error(), "--archive");
 }
 
-// Afterwards, the archive and `counters` both hold their union.
-Status merge_archive(const std::filesystem::path& path, wire::UsageQuery query, usage::CounterSet& counters) {
-  TWINFER_ASSIGN_OR_RETURN(const auto archive, usage::CounterStore::open_file(path));
-  TWINFER_RETURN_IF_ERROR(archive->merge_counters(counters.list_counters()));
-  do {
-    TWINFER_ASSIGN_OR_RETURN(const wire::UsagePage page, archive->read_page(query));
-    TWINFER_RETURN_IF_ERROR(merge_page(page, counters));
-    query.set_cursor(page.next_cursor());
-  } while (query.cursor() != 0);
-  return {};
-}
-
-void print_totals(const usage::CounterSet& counters, size_t failed_server_count, bool prints_json) {
-  constexpr const char* kRow = "{:<10}  {:<24}  {:<24}  {:>10}  {:>10}\n";
-  std::string table = fmt::format(kRow, "day", "hospital", "model", "requests", "attempts");
-  nlohmann::ordered_json rows = nlohmann::ordered_json::array();
-  for (const auto& [key, total] : counters.compute_totals()) {
+// Prints nothing unless every row of the archive is intact.
+Status print_totals(const UsageOptions& options, const wire::UsageQuery& query, usage::CounterStore& archive,
+                    size_t failed_server_count) {
+  const bool prints_json = options.monitor.prints_json;
+  const auto format_row = [&](const auto& day, const auto& hospital, const auto& model, const auto& version,
+                              const auto& request_count, const auto& attempt_count) {
+    return fmt::format("{:<10}  {:<24}  {:<24}  {}{:>10}  {:>10}\n", day, hospital, model,
+                       options.is_by_version ? fmt::format("{:<32}  ", version) : "", request_count, attempt_count);
+  };
+  std::string rows;
+  const auto add_row = [&](const usage::Key& key, const usage::Total& total) {
+    if (key.day < query.first_day() || key.day > query.last_day()) {
+      return;
+    }
     const std::string date = absl::FormatCivilTime(kEpochDay + key.day);
-    table += fmt::format(kRow, date, key.hospital_name, key.model_name, total.request_count, total.attempt_count);
-    rows.push_back({{"day", date},
-                    {"hospital", key.hospital_name},
-                    {"model", key.model_name},
-                    {"request_count", total.request_count},
-                    {"attempt_count", total.attempt_count}});
+    const std::string version = key.version_id.empty() ? "-" : ModelVersionId::parse_bytes(key.version_id)->to_hex();
+    if (!prints_json) {
+      rows += format_row(date, key.hospital_name, key.model_name, version, total.request_count, total.attempt_count);
+      return;
+    }
+    nlohmann::ordered_json row = {{"day", date},
+                                  {"hospital", key.hospital_name},
+                                  {"model", key.model_name},
+                                  {"request_count", total.request_count},
+                                  {"attempt_count", total.attempt_count}};
+    if (options.is_by_version) {
+      row["model_version"] = key.version_id.empty() ? nlohmann::ordered_json() : nlohmann::ordered_json(version);
+    }
+    rows += (rows.empty() ? "" : ",") + format_json_line(row);
+  };
+  if (const Status status = archive.visit_totals(options.is_by_version, add_row); !status.is_ok()) {
+    return add_context(status.get_error(), "--archive");
   }
-  fmt::print("{}", prints_json
-                       ? format_json_line({{"usage", rows}, {"failed_server_count", failed_server_count}}) + "\n"
-                       : table);
+  if (prints_json) {
+    fmt::print("{{\"usage\":[{}],\"failed_server_count\":{}}}\n", rows, failed_server_count);
+  } else {
+    fmt::print("{}{}", format_row("day", "hospital", "model", "version", "requests", "attempts"), rows);
+  }
+  return {};
 }
 
 Status run_usage(const UsageOptions& options) {
-  wire::MonitorRequest request;
-  TWINFER_ASSIGN_OR_RETURN(*request.mutable_usage_query(), create_query(options));
+  TWINFER_ASSIGN_OR_RETURN(const wire::UsageQuery query, create_query(options));
   TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(options.monitor.cluster_path));
   std::vector<config::Endpoint> servers;
   for (const config::PairEntry& pair : cluster.pairs) {
     servers.insert(servers.end(), pair.servers.begin(), pair.servers.end());
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto answers, query_nodes(options.monitor, cluster, servers, request));
-  usage::CounterSet counters;
+  const auto archive = options.archive_path.empty() ? usage::CounterStore::create_temporary()
+                                                    : usage::CounterStore::open_file(options.archive_path);
+  if (!archive.is_ok()) {
+    return add_context(archive.get_error(), "--archive");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto answers, collect_counters(options, cluster, servers, query, **archive));
   size_t failed_server_count = 0;
   for (size_t index = 0; index < servers.size(); ++index) {
-    if (const Status status = merge_answer(answers[index], counters); !status.is_ok()) {
+    if (const Status& status = answers[index].completion; !status.is_ok()) {
       fmt::print(stderr, "warning: {}: {}\n", servers[index].identity.name, status.get_error().message);
       ++failed_server_count;
     }
   }
-  if (!options.archive_path.empty()) {
-    if (const Status status = merge_archive(options.archive_path, request.usage_query(), counters); !status.is_ok()) {
-      return add_context(status.get_error(), "--archive");
-    }
-  }
-  print_totals(counters, failed_server_count, options.monitor.prints_json);
+  TWINFER_RETURN_IF_ERROR(print_totals(options, query, **archive, failed_server_count));
   if (failed_server_count > 0) {
     return make_error(ErrorCode::kUnavailable, "{} of {} servers gave no counts, so the totals may be too low",
                       failed_server_count, servers.size());
@@ -142,6 +167,7 @@ void add_usage_command(CLI::App& parent) {
   command.add_option("--to", options->last_date, "The last day");
   command.add_option("--archive", options->archive_path,
                      "A file that keeps the counts, also those of pairs that are later removed");
+  command.add_flag("--by-version", options->is_by_version, "One row per model version, where the counts name it");
   command.footer(
       "The exit code is 1 if a server gave no counts, or knows a pair that --cluster lacks.\n\n"
       "Example:\n  twinfer usage --cluster cluster.toml --from 2027-01-01 --to 2027-01-31");

@@ -203,8 +203,8 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
         return;
       }
       pending.last_pair_id = pair.id;
-      const std::string& model_name = pending.request.version->manifest.name;
-      reporter_.count_request(attempt.get_channel(), model_name, resolver_.find_owner(model_name).value_or(""),
+      const model::ModelVersion& version = *pending.request.version;
+      reporter_.count_request(attempt.get_channel(), version, resolver_.find_owner(version.manifest.name).value_or(""),
                               attempt.get_id());
       finish_request(pending, attempt.take_output());
     }

@@ -54,10 +54,11 @@ void FleetReporter::handle_pair_update(const std::string& signed_update) {
   broadcast_description();
 }
 
-void FleetReporter::count_request(PairChannel& channel, const std::string& model_name, const std::string& vendor_name,
-                                  AttemptId attempt_id) {
-  const wire::UsageCounter& counter =
-      counters_.increment_counter({.day = get_day_(), .model_name = model_name}, attempt_id, vendor_name);
+void FleetReporter::count_request(PairChannel& channel, const model::ModelVersion& version,
+                                  const std::string& vendor_name, AttemptId attempt_id) {
+  const wire::UsageCounter& counter = counters_.increment_counter(
+      {.day = get_day_(), .model_name = version.manifest.name, .version_id = version.id.to_bytes()}, attempt_id,
+      vendor_name);
   for (const Party party : {Party::kLeader, Party::kFollower}) {
     send_counter(channel, party, counter);
   }

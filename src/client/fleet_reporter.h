@@ -5,6 +5,7 @@
 #include "client/pair_pool.h"
 #include "config/cluster_scope.h"
 #include "config/pair_update.h"
+#include "model/version.h"
 #include "usage/counters.h"
 
 namespace twinfer::client {
@@ -20,7 +21,7 @@ class FleetReporter {
   void handle_connection(PairChannel& channel, Party party) const;
   void handle_pair_update(const std::string& signed_update);
   // Called once per request, a canary too, when an attempt on `channel` has both output shares.
-  void count_request(PairChannel& channel, const std::string& model_name, const std::string& vendor_name,
+  void count_request(PairChannel& channel, const model::ModelVersion& version, const std::string& vendor_name,
                      AttemptId attempt_id);
 
  private:

@@ -1,9 +1,9 @@
 #include "ledger/audit.h"
 
-#include <array>
-
 #include "base/file.h"
+#include "ledger/audit_index.h"
 #include "ledger/sqlite_ledger.h"
+#include "ledger/use_tables.h"
 #include "storage/sqlite_format.h"
 
 namespace twinfer::ledger {
@@ -16,28 +16,14 @@ constexpr storage::SqliteFormat kExportFormat = {.name = "ledger export",
                                                  .version = kLedgerExportFormatVersion,
                                                  .oldest_version = 1};
 
-// A table of an export. Its primary key spans `columns`, so equal rows of two sources merge.
-struct UseTable {
-  std::string_view name;
-  std::string_view columns;
-  std::string_view ledger_query;  // Selects `columns` from a ledger.
-  uint64_t first_format_version = 1;
+struct MergedSources {
+  SqliteDatabase database;
+  bool is_incremental = false;
 };
-
-constexpr std::array<UseTable, 4> kTables{{
-    {"bundle_uses", "id, session_id, sequence_number, bundle_index, attempt_id",
-     "SELECT bundle_id, session_id, sequence_number, bundle_index, attempt_id FROM ledger.consumed_bundles"},
-    {"mask_uses", "id, session_id, sequence_number, version_id",
-     "SELECT weight_mask_id, session_id, sequence_number, version_id FROM ledger.records WHERE kind = 1"},
-    {"refusals", "id, session_id, sequence_number",
-     "SELECT reused_id, session_id, sequence_number FROM ledger.refused_reuses"},
-    {"seed_uses", "id, session_id, party, use_index",
-     "SELECT fingerprint, session_id, party, use_index FROM ledger.seed_uses", 2},
-}};
 
 // A session that has lost its last rows would otherwise look like that of an earlier export.
 Status check_row_counts(SqliteDatabase& database) {
-  for (const UseTable& table : kTables) {
+  for (const UseTable& table : kUseTables) {
     TWINFER_ASSIGN_OR_RETURN(const uint64_t row_count,
                              database.query_integer(fmt::format("SELECT count(*) FROM ledger.{}", table.name)));
     TWINFER_ASSIGN_OR_RETURN(
@@ -51,7 +37,8 @@ Status check_row_counts(SqliteDatabase& database) {
   return {};
 }
 
-Status merge_source(SqliteDatabase& database, const std::filesystem::path& path, bool is_ledger) {
+// As the schema `ledger`. Returns the format version.
+Result<uint64_t> attach_source(SqliteDatabase& database, const std::filesystem::path& path, bool is_ledger) {
   TWINFER_RETURN_IF_ERROR(database.run_statement("ATTACH ? AS ledger", {std::string_view(path.native())}));
   TWINFER_ASSIGN_OR_RETURN(const uint64_t magic, database.query_integer("PRAGMA ledger.application_id"));
   if (!is_ledger && magic != kExportFormat.magic) {
@@ -62,19 +49,57 @@ Status merge_source(SqliteDatabase& database, const std::filesystem::path& path,
   if (!is_ledger && version >= 3) {
     TWINFER_RETURN_IF_ERROR(check_row_counts(database));
   }
+  return version;
+}
+
+Status read_previous_export(SqliteDatabase& database, const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t version, attach_source(database, path, /*is_ledger=*/false));
+  return database.run_script(
+      fmt::format(R"(
+    CREATE TEMP TABLE previous_sessions (session_id PRIMARY KEY, last_number);
+    INSERT INTO previous_sessions SELECT session_id, max(sequence_number) FROM (
+      SELECT session_id, sequence_number FROM ledger.bundle_uses
+      UNION ALL SELECT session_id, sequence_number FROM ledger.mask_uses) GROUP BY session_id;
+    CREATE TEMP TABLE previous_seeds (id, use_index);
+    CREATE TEMP TABLE session_cursors (session_id, first_number);
+    CREATE TEMP TABLE seed_cursor (first_index);
+    {}; DETACH ledger)",
+                  version >= 2 ? "INSERT INTO previous_seeds SELECT id, use_index FROM ledger.seed_uses" : ""));
+}
+
+// A restored ledger reuses the indexes of the seeds that it has lost, so a seed is a cursor only with its fingerprint.
+std::string create_cursor_script(uint64_t ledger_version) {
+  return std::string(R"(
+    DELETE FROM session_cursors;
+    DELETE FROM seed_cursor;
+    INSERT INTO session_cursors SELECT session_id, coalesce(last_number, 0)
+      FROM ledger.sessions LEFT JOIN previous_sessions USING (session_id);)") +
+         (ledger_version < 2 ? "" : R"(
+    INSERT INTO seed_cursor SELECT coalesce(max(use_index), 0)
+      FROM previous_seeds CROSS JOIN ledger.seed_uses USING (use_index) WHERE fingerprint = id;)");
+}
+
+Status merge_source(MergedSources& merged, const std::filesystem::path& path, bool is_ledger, bool has_cursors) {
+  SqliteDatabase& database = merged.database;
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t version, attach_source(database, path, is_ledger));
+  merged.is_incremental |= is_ledger ? has_cursors : version == kLedgerExportFormatVersion;
+  const auto select_uses = [&](const UseTable& table) {
+    return !is_ledger ? fmt::format("SELECT {} FROM ledger.{}", table.columns, table.name)
+                      : std::string(has_cursors ? table.incremental_query : table.ledger_query);
+  };
   // A server records only its own seeds. The party is NULL for a source without seeds, or with those of both parties.
-  const char* party_query =
-      version >= 2 ? "SELECT min(party) FROM ledger.seed_uses HAVING min(party) = max(party)" : "NULL";
-  std::string script = "BEGIN;";
-  for (const UseTable& table : kTables) {
+  const std::string party_query =
+      version >= 2
+          ? fmt::format("SELECT min(party) FROM ({}) HAVING min(party) = max(party)", select_uses(kUseTables.back()))
+          : "NULL";
+  std::string script = "BEGIN;" + (is_ledger && has_cursors ? create_cursor_script(version) : "");
+  for (const UseTable& table : kUseTables) {
     if (version >= table.first_format_version) {
       // Without the WHERE clause, SQLite parses ON as part of a join.
       script += fmt::format(
           "INSERT INTO temp.{} SELECT *, 1, ({}) FROM ({}) WHERE true ON CONFLICT DO UPDATE SET "
           "source_count = source_count + coalesce(first_party != excluded.first_party, 1);",
-          table.name, party_query,
-          is_ledger ? std::string(table.ledger_query)
-                    : fmt::format("SELECT {} FROM ledger.{}", table.columns, table.name));
+          table.name, party_query, select_uses(table));
     }
   }
   if (!is_ledger) {
@@ -91,24 +116,30 @@ Result<uint64_t> count_ids(SqliteDatabase& database, std::string_view table, uin
       fmt::format("SELECT count(*) FROM (SELECT id FROM {} GROUP BY id HAVING count(*) >= ?)", table), {min_use_count});
 }
 
-Result<SqliteDatabase> merge_sources(const std::vector<std::filesystem::path>& sources) {
+Result<MergedSources> merge_sources(const std::vector<std::filesystem::path>& sources,
+                                    const std::filesystem::path& previous_path = {}) {
   // Attached files inherit the read-only flag, and temporary tables stay writable.
   TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database, SqliteDatabase::open_file(":memory:", SQLITE_OPEN_READONLY));
-  for (const UseTable& table : kTables) {
+  for (const UseTable& table : kUseTables) {
     TWINFER_RETURN_IF_ERROR(database.run_script(
         fmt::format("CREATE TEMP TABLE {0} ({1}, source_count, first_party, PRIMARY KEY ({1})) WITHOUT ROWID",
                     table.name, table.columns)));
   }
   TWINFER_RETURN_IF_ERROR(database.run_script("CREATE TEMP TABLE unattributed_exports (marker)"));
+  if (const Status status = previous_path.empty() ? Status() : read_previous_export(database, previous_path);
+      !status.is_ok()) {
+    return add_context(status.get_error(), fmt::format("previous export {}", previous_path.string()));
+  }
+  MergedSources merged{std::move(database)};
   for (const std::filesystem::path& source : sources) {
     std::error_code ignored;  // Attaching reports the failure.
     const bool is_directory = std::filesystem::is_directory(source, ignored);
     const std::filesystem::path path = is_directory ? get_ledger_path(source) : source;
-    if (const Status status = merge_source(database, path, is_directory); !status.is_ok()) {
+    if (const Status status = merge_source(merged, path, is_directory, !previous_path.empty()); !status.is_ok()) {
       return add_context(status.get_error(), fmt::format("ledger {}", path.string()));
     }
   }
-  return database;
+  return merged;
 }
 
 Result<AuditReport> count_uses(SqliteDatabase& database) {
@@ -140,35 +171,51 @@ Result<AuditReport> count_uses(SqliteDatabase& database) {
   return report;
 }
 
-Status write_export(SqliteDatabase& database, const std::filesystem::path& path) {
+Status write_export(MergedSources& merged, const std::filesystem::path& path) {
+  SqliteDatabase& database = merged.database;
+  for (const char* table : {"previous_sessions", "previous_seeds", "session_cursors", "seed_cursor"}) {
+    TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format("DROP TABLE IF EXISTS temp.{}", table)));
+  }
   TWINFER_RETURN_IF_ERROR(
       database.run_script("DROP TABLE unattributed_exports; CREATE TEMP TABLE row_counts (table_name, row_count)"));
-  for (const UseTable& table : kTables) {
+  for (const UseTable& table : kUseTables) {
     TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format(
         "ALTER TABLE temp.{0} DROP first_party; INSERT INTO row_counts SELECT '{0}', count(*) FROM temp.{0}",
         table.name)));
   }
-  TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format(
-      "PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}", kExportFormat.magic, kExportFormat.version)));
+  TWINFER_RETURN_IF_ERROR(
+      database.run_script(fmt::format("PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}",
+                                      kExportFormat.magic, kExportFormat.version - (merged.is_incremental ? 0 : 1))));
   TWINFER_RETURN_IF_ERROR(database.copy_to_file("temp", path));
   return sync_directory(path.parent_path());
 }
 
 }  // namespace
 
-Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sources) {
-  TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database, merge_sources(sources));
-  return count_uses(database);
+Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sources,
+                                  const std::filesystem::path& index_path) {
+  TWINFER_ASSIGN_OR_RETURN(MergedSources merged, merge_sources(sources));
+  if (index_path.empty() && merged.is_incremental) {
+    return make_error(ErrorCode::kFailedPrecondition, "an export from `ledger export --after` needs --index");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t unattributed_count,
+                           merged.database.query_integer("SELECT count(*) FROM unattributed_exports"));
+  // Such exports fail the audit, and would match each other in the index for good.
+  if (index_path.empty() || unattributed_count > 0) {
+    return count_uses(merged.database);
+  }
+  const Result<AuditReport> report = update_audit_index(index_path, merged.database);
+  return report.is_ok() ? report : add_context(report.get_error(), fmt::format("index {}", index_path.string()));
 }
 
-Result<AuditReport> export_ledgers(const std::vector<std::filesystem::path>& sources,
-                                   const std::filesystem::path& path) {
+Result<AuditReport> export_ledgers(const std::vector<std::filesystem::path>& sources, const std::filesystem::path& path,
+                                   const std::filesystem::path& previous_path) {
   if (std::error_code ignored; path.empty() || std::filesystem::exists(path, ignored)) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' is not the name of a new file", path.string());
   }
-  TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database, merge_sources(sources));
-  TWINFER_ASSIGN_OR_RETURN(const AuditReport report, count_uses(database));
-  if (const Status status = write_export(database, std::filesystem::absolute(path)); !status.is_ok()) {
+  TWINFER_ASSIGN_OR_RETURN(MergedSources merged, merge_sources(sources, previous_path));
+  TWINFER_ASSIGN_OR_RETURN(const AuditReport report, count_uses(merged.database));
+  if (const Status status = write_export(merged, std::filesystem::absolute(path)); !status.is_ok()) {
     return add_context(status.get_error(), path.string());
   }
   return report;

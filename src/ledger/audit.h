@@ -25,19 +25,26 @@ struct AuditReport {
   uint64_t unmatched_session_count = 0;  // Sessions without any matched record.
   // Exports with records, but without the seeds of exactly one party. Both operators' files can be equal.
   uint64_t unattributed_export_count = 0;
+  // Only with an index: the records that precede one of their session, and that no source has shown.
+  uint64_t missing_record_count = 0;
 
   bool operator==(const AuditReport&) const = default;
 };
 
-constexpr uint64_t kLedgerExportFormatVersion = 3;
+// Of an incremental export. A complete one has the version before, which earlier releases read.
+constexpr uint64_t kLedgerExportFormatVersion = 4;
 
 // A source is a server's data directory, or a file from export_ledgers(). Reads each ledger without blocking its
 // server. Fails if one is missing or unreadable. Large ledgers spill to a temporary file.
-Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sources);
+// With `index_path`, it adds the sources to that file and audits all that the file holds. An incremental export
+// requires that.
+Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sources,
+                                  const std::filesystem::path& index_path = {});
 
 // Merges `sources` into one new SQLite file, which holds only random ids, positions and seed fingerprints, and returns
-// their audit.
-Result<AuditReport> export_ledgers(const std::vector<std::filesystem::path>& sources,
-                                   const std::filesystem::path& path);
+// their audit. With `previous_path`, the export is incremental: of each data directory, it has only what that earlier
+// export lacks, and the last record of each session and the last seed, so that the next one can follow it.
+Result<AuditReport> export_ledgers(const std::vector<std::filesystem::path>& sources, const std::filesystem::path& path,
+                                   const std::filesystem::path& previous_path = {});
 
 }  // namespace twinfer::ledger

@@ -293,6 +293,83 @@ TEST_F(SqliteLedgerTest, AuditFindsARepeatedSeedButNotARetriedWriteOrASecondExpo
   EXPECT_EQ(audit_ledgers({directory_})->repeated_seed_count, 1);
 }
 
+// Each day, both servers of a pair append records and export them after their previous export.
+class DailyAuditTest : public SqliteLedgerTest {
+ protected:
+  std::filesystem::path get_export_path(size_t party_index, size_t day) const {
+    return root_ / fmt::format("{}-{}.export", party_index, day);
+  }
+  // Returns the leader's exported records.
+  uint64_t export_day(const std::vector<LedgerRecord>& records, size_t seed_count = 1) {
+    AuditReport report;
+    for (const size_t party_index : {1, 0}) {
+      const std::filesystem::path directory = party_index == 0 ? directory_ : partner_directory_;
+      Ledger& ledger = party_index == 0 ? *ledger_ : *partner_;
+      for (size_t index = 0; index < seed_count; ++index) {
+        ledger.buffer_seed_uses({{session_id_, static_cast<Party>(party_index), SeedFingerprint::generate(random_)}});
+      }
+      EXPECT_TRUE(ledger.append_records(records).is_ok());
+      report =
+          *export_ledgers({directory}, get_export_path(party_index, day_count_),
+                          day_count_ == 0 ? std::filesystem::path() : get_export_path(party_index, day_count_ - 1));
+    }
+    ++day_count_;
+    return report.consumed_bundle_count + report.opened_weight_mask_count;
+  }
+  AuditReport audit_day(size_t day) const {
+    return *audit_ledgers({get_export_path(0, day), get_export_path(1, day)}, root_ / "index.sqlite");
+  }
+
+  std::filesystem::path partner_directory_ = root_ / "partner";
+  std::unique_ptr<Ledger> partner_ = *open_sqlite_ledger(partner_directory_);
+  size_t day_count_ = 0;
+};
+
+TEST_F(DailyAuditTest, EachExportHasOnlyTheNewRecordsAndTheIndexEqualsAFullAudit) {
+  EXPECT_EQ(export_day(records_), 5);
+  EXPECT_EQ(export_day({create_record(3, 2), create_record(4, 0)}, /*seed_count=*/0), 1 + 3);
+  EXPECT_EQ(export_day({}, /*seed_count=*/0), 1);
+  EXPECT_EQ(export_day({move_to_new_session(create_record(0, 0))}), 1 + 1);
+  for (const size_t day : {0, 1, 1, 2}) {
+    EXPECT_EQ(audit_day(day).unmatched_record_count, 0);
+  }
+  EXPECT_EQ(audit_day(3), *audit_ledgers({directory_, partner_directory_}));
+  EXPECT_THAT(audit_ledgers({get_export_path(0, 1), get_export_path(1, 1)}),
+              IsError(ErrorCode::kFailedPrecondition, "needs --index"));
+}
+
+TEST_F(DailyAuditTest, FindsAReuseOfAnEarlierDayAlsoAfterARestore) {
+  const SeedUse use{session_id_, Party::kLeader, SeedFingerprint::generate(random_)};
+  ledger_->buffer_seed_uses({{session_id_, Party::kLeader, SeedFingerprint::generate(random_)}, use});
+  export_day(records_, /*seed_count=*/3);
+  EXPECT_EQ(audit_day(0), (AuditReport{.consumed_bundle_count = 4, .opened_weight_mask_count = 1}));
+  ledger_.reset();
+  partner_.reset();
+  for (const std::filesystem::path& directory : {directory_, partner_directory_}) {
+    std::filesystem::remove_all(directory);
+  }
+  ledger_ = *open_sqlite_ledger(directory_);
+  partner_ = *open_sqlite_ledger(partner_directory_);
+  ledger_->buffer_seed_uses({{SessionId::generate(random_), Party::kLeader, use.fingerprint}});
+  export_day({move_to_new_session(records_[0]), move_to_new_session(records_[1])}, /*seed_count=*/5);
+  const AuditReport report = audit_day(1);
+  EXPECT_EQ(report.reused_bundle_count, 3);
+  EXPECT_EQ(report.reused_weight_mask_count, 1);
+  EXPECT_EQ(report.repeated_seed_count, 1);
+}
+
+TEST_F(DailyAuditTest, AnOmittedExportShowsUntilItIsAdded) {
+  export_day(records_);
+  export_day({create_record(3, 1), create_record(4, 1), create_record(5, 1)});
+  export_day({create_record(6, 1)});
+  audit_day(0);
+  EXPECT_EQ(audit_day(2).missing_record_count, 2);
+  const AuditReport one_sided = *audit_ledgers({get_export_path(0, 1)}, root_ / "index.sqlite");
+  EXPECT_EQ(one_sided.missing_record_count, 0);
+  EXPECT_EQ(one_sided.skipped_record_count, 2);
+  EXPECT_EQ(audit_day(1), *audit_ledgers({directory_, partner_directory_}));
+}
+
 TEST_F(SqliteLedgerTest, AuditFailsOnAMissingLedgerWithoutCreatingIt) {
   EXPECT_THAT(audit_ledgers({directory_, root_}).get_error().message, HasSubstr(get_ledger_path(root_)));
   EXPECT_FALSE(std::filesystem::exists(get_ledger_path(root_)));

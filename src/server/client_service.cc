@@ -82,7 +82,7 @@ class ClientService::Responder final : public AttemptClient {
       service_.offer_allocator_.record_admission(version_id_);
     }
     if (update.has_output()) {
-      service_.usage_.count_attempt(hospital_name_, model_name_, attempt_id_);
+      service_.usage_.count_attempt(hospital_name_, model_name_, version_id_, attempt_id_);
     }
   }
   bool is_abandoned() const override {

@@ -42,7 +42,8 @@ void MonitorService::handle_message(uint64_t monitor_id, const transport::Messag
   } else if (request->has_usage_query()) {
     monitor.connection->set_receiving_paused(true);
     monitor.pending_callbacks.cancel_callbacks();
-    usage_.read_page(request->usage_query(),
+    const std::string& organisation = monitor.connection->get_peer().organisation;
+    usage_.read_page(request->usage_query(), usage::hash_text(sees_all_hospitals(organisation) ? "" : organisation),
                      monitor.pending_callbacks.bind_callback(
                          [this, monitor_id](const Result<wire::UsagePage>& page) { send_usage(monitor_id, page); }));
   } else {
@@ -63,6 +64,7 @@ void MonitorService::send_usage(uint64_t monitor_id, const Result<wire::UsagePag
   if (page.is_ok()) {
     wire::MonitorResponse response;
     response.mutable_usage()->set_next_cursor(page->next_cursor());
+    *response.mutable_usage()->mutable_checkpoint() = page->checkpoint();
     for (const wire::UsageCounter& counter : page->counters()) {
       if (is_visible(monitor_id, counter.hospital_name(), counter.vendor_name())) {
         wire::UsageCounter& visible = *response.mutable_usage()->add_counters() = counter;
@@ -88,9 +90,10 @@ bool MonitorService::is_visible(uint64_t monitor_id, const std::string& hospital
                                 const std::string& vendor_name) const {
   const Monitor& monitor = monitors_.at(monitor_id);
   const std::string& organisation = monitor.connection->get_peer().organisation;
-  if (organisation == hospital_name || organisation == vendor_name) {
-    return true;
-  }
+  return organisation == hospital_name || organisation == vendor_name || sees_all_hospitals(organisation);
+}
+
+bool MonitorService::sees_all_hospitals(const std::string& organisation) const {
   const std::set<identity::Role> roles = server_.config.node.cluster.trust_store.get_roles(organisation);
   return roles.contains(identity::Role::kServer) || roles == std::set{identity::Role::kMonitor};
 }

@@ -27,6 +27,7 @@ class MonitorService {
   void handle_message(uint64_t monitor_id, const transport::Message& message);
   void send_usage(uint64_t monitor_id, const Result<wire::UsagePage>& page);
   void await_request(uint64_t monitor_id);
+  bool sees_all_hospitals(const std::string& organisation) const;
   bool is_visible(uint64_t monitor_id, const std::string& hospital_name, const std::string& vendor_name = {}) const;
 
   const ServerContext& server_;

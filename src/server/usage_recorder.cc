@@ -27,8 +27,9 @@ void UsageRecorder::set_model_owners(const usage::ModelOwners& owners) {
 }
 
 void UsageRecorder::count_attempt(const std::string& hospital_name, const std::string& model_name,
-                                  AttemptId attempt_id) {
-  add_counter(attempt_counters_.increment_counter({usage::get_current_day(), hospital_name, model_name}, attempt_id));
+                                  ModelVersionId version_id, AttemptId attempt_id) {
+  add_counter(attempt_counters_.increment_counter(
+      {usage::get_current_day(), hospital_name, model_name, version_id.to_bytes()}, attempt_id));
 }
 
 Status UsageRecorder::add_client_counter(const std::string& hospital_name, wire::UsageCounter counter) {
@@ -46,16 +47,17 @@ Status UsageRecorder::add_client_counter(const std::string& hospital_name, wire:
   return {};
 }
 
-void UsageRecorder::read_page(const wire::UsageQuery& query, Callback<void(Result<wire::UsagePage>)> on_done) {
+void UsageRecorder::read_page(const wire::UsageQuery& query, uint64_t view_digest,
+                              Callback<void(Result<wire::UsagePage>)> on_done) {
   run_in_background(
       executor_, 0, loop_,
-      [store = store_, counters = list_unwritten_counters(), owners = model_owners_,
-       query]() -> Result<wire::UsagePage> {
+      [store = store_, counters = list_unwritten_counters(), owners = model_owners_, query,
+       view_digest]() -> Result<wire::UsagePage> {
         if (store == nullptr) {
           return wire::UsagePage();
         }
         TWINFER_RETURN_IF_ERROR(store->merge_counters(counters, owners));
-        return store->read_page(query);
+        return store->read_page(query, view_digest);
       },
       std::move(on_done));
 }

@@ -22,11 +22,12 @@ class UsageRecorder {
   // The counts from now on belong to `owners`.
   void set_model_owners(const usage::ModelOwners& owners);
   // For an attempt whose output share is sent.
-  void count_attempt(const std::string& hospital_name, const std::string& model_name, AttemptId attempt_id);
+  void count_attempt(const std::string& hospital_name, const std::string& model_name, ModelVersionId version_id,
+                     AttemptId attempt_id);
   // Fails for a malformed counter. Ignores one whose day is not recent.
   Status add_client_counter(const std::string& hospital_name, wire::UsageCounter counter);
   // The page includes everything that was recorded before the call.
-  void read_page(const wire::UsageQuery& query, Callback<void(Result<wire::UsagePage>)> on_done);
+  void read_page(const wire::UsageQuery& query, uint64_t view_digest, Callback<void(Result<wire::UsagePage>)> on_done);
 
  private:
   void add_counter(const wire::UsageCounter& counter);

@@ -22,17 +22,25 @@ constexpr std::string_view kVersion2Additions = R"(
   ALTER TABLE counters ADD vendor TEXT;
   CREATE TABLE model_owners (model TEXT PRIMARY KEY, vendor TEXT NOT NULL, first_day INTEGER NOT NULL);)";
 
+// Only an archive has checkpoints.
+constexpr const char* kVersion3Additions = R"(
+  ALTER TABLE counters ADD version BLOB;
+  CREATE TABLE checkpoints (server TEXT PRIMARY KEY, row_index INTEGER NOT NULL, digest INTEGER NOT NULL);)";
+
+// A server takes no counter of an earlier day, with two days to spare for a correction of its clock.
+constexpr uint32_t kOpenDayCount = kRetainedDayCount + 2;
+
 constexpr const char* kInsertOrUpdate = R"(
-  INSERT INTO counters VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
-  ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = ?8 WHERE count < ?6)";
+  INSERT INTO counters VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)
+  ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = ?8, version = ?9 WHERE count < ?6)";
 constexpr const char* kCountCopies =
     "SELECT count(*) FROM counters WHERE (day, hospital, source, model, id) = (?1, ?2, ?3, ?4, ?5)";
 
 // The vendor's term can be exchanged without making a damaged row's checksum valid.
 uint64_t compute_checksum(const wire::UsageCounter& counter) {
   const std::string text =
-      fmt::format("{} {} {} {} {} {}", counter.day(), counter.hospital_name(), static_cast<int>(counter.source()),
-                  counter.model_name(), counter.count(), counter.id());
+      fmt::format("{} {} {} {} {} {}{}", counter.day(), counter.hospital_name(), static_cast<int>(counter.source()),
+                  counter.model_name(), counter.count(), counter.id(), counter.version_id());
   return hash_text(text) ^ hash_text(counter.vendor_name());
 }
 
@@ -59,6 +67,16 @@ wire::UsageCounter read_counter(const storage::SqliteDatabase::Row& row) {
   counter.set_id(std::string(row.get_bytes(5)));
   counter.set_count(static_cast<uint32_t>(row.get_integer(6)));
   counter.set_vendor_name(std::string(row.get_bytes(8)));
+  counter.set_version_id(std::string(row.get_bytes(9)));
+  return counter;
+}
+
+Result<wire::UsageCounter> read_intact_counter(const storage::SqliteDatabase::Row& row) {
+  wire::UsageCounter counter = read_counter(row);
+  if (compute_checksum(counter) != row.get_integer(7)) {
+    return make_error(ErrorCode::kDataLoss, "row {} of the usage file does not match its checksum", row.get_integer(0));
+  }
+  TWINFER_RETURN_IF_ERROR(validate_counter(counter));
   return counter;
 }
 
@@ -69,22 +87,39 @@ Result<std::shared_ptr<CounterStore>> CounterStore::open_file(const std::filesys
   const std::string schema = fmt::format("{}{}", kVersion1Schema, kVersion2Additions);
   auto database = storage::open_durable_database(
       std::filesystem::absolute(path),
-      {"usage file", 0x54575553 /* TWUS */, 2, schema, kVersion2Additions, 1, /*checks_pages=*/true});
+      {"usage file", 0x54575553 /* TWUS */, 3, schema, kVersion2Additions, 1, /*checks_pages=*/true});
   if (!database.is_ok()) {
     return add_context(database.get_error(), path.string());
   }
   std::shared_ptr<CounterStore> store(
       new CounterStore(std::make_unique<storage::SqliteDatabase>(*std::move(database)), max_daily_counter_count));
-  if (const Status status = store->add_missing_checksums(); !status.is_ok()) {
+  if (const Status status = store->upgrade_tables(); !status.is_ok()) {
     return add_context(status.get_error(), path.string());
   }
   return store;
+}
+
+Result<std::shared_ptr<CounterStore>> CounterStore::create_temporary() {
+  TWINFER_ASSIGN_OR_RETURN(auto database, storage::SqliteDatabase::open_file("", SQLITE_OPEN_READWRITE));
+  TWINFER_RETURN_IF_ERROR(
+      database.run_script(fmt::format("{}{}{}", kVersion1Schema, kVersion2Additions, kVersion3Additions)));
+  return std::shared_ptr<CounterStore>(
+      new CounterStore(std::make_unique<storage::SqliteDatabase>(std::move(database)), SIZE_MAX));
 }
 
 CounterStore::CounterStore(std::unique_ptr<storage::SqliteDatabase> database, size_t max_daily_counter_count)
     : database_(std::move(database)), max_daily_counter_count_(max_daily_counter_count) {}
 
 CounterStore::~CounterStore() = default;
+
+Status CounterStore::upgrade_tables() {
+  TWINFER_RETURN_IF_ERROR(database_->run_transaction([&]() -> Status {
+    TWINFER_ASSIGN_OR_RETURN(const uint64_t is_upgraded,
+                             database_->query_integer("SELECT 1 FROM sqlite_schema WHERE name = 'checkpoints'"));
+    return is_upgraded == 0 ? database_->run_script(kVersion3Additions) : Status();
+  }));
+  return add_missing_checksums();
+}
 
 // Rows of version 1 have none.
 Status CounterStore::add_missing_checksums() {
@@ -141,36 +176,96 @@ Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& count
                                                                        counter.model_name(), Bytes(id.bytes)}));
       if (copy_count > 0 || source != wire::UsageCounter::SOURCE_CLIENT || counter_count < max_daily_counter_count_) {
         TWINFER_RETURN_IF_ERROR(database_->run_statement(
-            kInsertOrUpdate, {counter.day(), counter.hospital_name(), source, counter.model_name(), Bytes(id.bytes),
-                              counter.count(), compute_checksum(counter), counter.vendor_name()}));
+            kInsertOrUpdate,
+            {counter.day(), counter.hospital_name(), source, counter.model_name(), Bytes(id.bytes), counter.count(),
+             compute_checksum(counter), counter.vendor_name(),
+             Bytes(reinterpret_cast<const uint8_t*>(counter.version_id().data()), counter.version_id().size())}));
       }
     }
     return {};
   });
 }
 
-Result<wire::UsagePage> CounterStore::read_page(const wire::UsageQuery& query) {
+Result<wire::UsagePage> CounterStore::read_page(const wire::UsageQuery& query, uint64_t view_digest,
+                                                uint32_t current_day) {
+  const std::lock_guard lock(mutex_);
   wire::UsagePage page;
+  wire::UsageCheckpoint& checkpoint = *page.mutable_checkpoint();
+  // A replaced or restored file has another row at that index, or none.
+  TWINFER_ASSIGN_OR_RETURN(
+      const uint64_t is_valid,
+      database_->query_integer("SELECT 1 FROM counters WHERE row_index = ? AND checksum = ?",
+                               {query.checkpoint().row_index(), query.checkpoint().digest() ^ view_digest}));
+  if (is_valid != 0) {
+    checkpoint = query.checkpoint();
+  }
+  const uint64_t cursor = query.cursor() == 0 ? checkpoint.row_index() : query.cursor();
+  bool are_all_closed = cursor == checkpoint.row_index();
   size_t row_count = 0;
   const auto read_row = [&](const storage::SqliteDatabase::Row& row) -> Status {
-    wire::UsageCounter counter = read_counter(row);
-    if (compute_checksum(counter) != row.get_integer(7)) {
-      return make_error(ErrorCode::kDataLoss, "row {} of the usage file does not match its checksum",
-                        row.get_integer(0));
-    }
-    TWINFER_RETURN_IF_ERROR(validate_counter(counter));
+    TWINFER_ASSIGN_OR_RETURN(wire::UsageCounter counter, read_intact_counter(row));
     page.set_next_cursor(++row_count == kPageCounterCount ? row.get_integer(0) : 0);
+    are_all_closed = are_all_closed && uint64_t{counter.day()} + kOpenDayCount < current_day;
+    if (are_all_closed) {
+      checkpoint.set_row_index(row.get_integer(0));
+      checkpoint.set_digest(row.get_integer(7) ^ view_digest);
+    }
     if (counter.day() >= query.first_day() && counter.day() <= query.last_day()) {
       *page.add_counters() = std::move(counter);
     }
     return {};
   };
-  const std::lock_guard lock(mutex_);
   // The rows of all days are checked, since the damage may be in the day.
-  TWINFER_RETURN_IF_ERROR(
-      database_->run_statement("SELECT * FROM counters WHERE row_index > ? ORDER BY row_index LIMIT ?",
-                               {query.cursor(), kPageCounterCount}, read_row));
+  TWINFER_RETURN_IF_ERROR(database_->run_statement(
+      "SELECT * FROM counters WHERE row_index > ? ORDER BY row_index LIMIT ?", {cursor, kPageCounterCount}, read_row));
   return page;
+}
+
+Status CounterStore::merge_page(const std::string& server_name, const wire::UsagePage& page) {
+  TWINFER_RETURN_IF_ERROR(merge_counters({page.counters().begin(), page.counters().end()}));
+  const std::lock_guard lock(mutex_);
+  return database_->run_statement(
+      "INSERT INTO checkpoints VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row_index = ?2, digest = ?3 "
+      "WHERE (row_index, digest) != (?2, ?3)",
+      {server_name, page.checkpoint().row_index(), page.checkpoint().digest()});
+}
+
+Result<wire::UsageCheckpoint> CounterStore::read_checkpoint(const std::string& server_name) {
+  wire::UsageCheckpoint checkpoint;
+  const auto read_row = [&](const storage::SqliteDatabase::Row& row) {
+    checkpoint.set_row_index(row.get_integer(0));
+    checkpoint.set_digest(row.get_integer(1));
+    return Status();
+  };
+  const std::lock_guard lock(mutex_);
+  TWINFER_RETURN_IF_ERROR(
+      database_->run_statement("SELECT row_index, digest FROM checkpoints WHERE server = ?", {server_name}, read_row));
+  return checkpoint;
+}
+
+Status CounterStore::visit_totals(bool is_by_version, const std::function<void(const Key&, const Total&)>& visit) {
+  CounterSet counters;
+  Key current_key;
+  const auto flush_counters = [&] {
+    for (const auto& [key, total] : std::exchange(counters, {}).compute_totals(is_by_version)) {
+      visit(key, total);
+    }
+  };
+  const auto read_row = [&](const storage::SqliteDatabase::Row& row) -> Status {
+    TWINFER_ASSIGN_OR_RETURN(const wire::UsageCounter counter, read_intact_counter(row));
+    if (const Key key{counter.day(), counter.hospital_name(), counter.model_name()};
+        std::exchange(current_key, key) != key) {
+      flush_counters();
+    }
+    counters.merge_counter(counter);
+    return {};
+  };
+  const std::lock_guard lock(mutex_);
+  // No check covers the index, and SQLite's sort spills to a temporary file.
+  TWINFER_RETURN_IF_ERROR(
+      database_->run_statement("SELECT * FROM counters NOT INDEXED ORDER BY day, hospital, model", {}, read_row));
+  flush_counters();
+  return {};
 }
 
 }  // namespace twinfer::usage

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -25,6 +26,8 @@ class CounterStore {
   // the store takes no further ones.
   static Result<std::shared_ptr<CounterStore>> open_file(const std::filesystem::path& path,
                                                          size_t max_daily_counter_count = SIZE_MAX);
+  // In a file without a name, which SQLite creates once its cache is full.
+  static Result<std::shared_ptr<CounterStore>> create_temporary();
   ~CounterStore();
 
   // Keeps the highest copy of each counter, durably. A counter gets the `vendor_name` of its model's owner, unless it
@@ -33,11 +36,21 @@ class CounterStore {
   Status merge_counters(const std::vector<wire::UsageCounter>& counters, const ModelOwners& owners = {},
                         uint32_t current_day = get_current_day());
   // kDataLoss if a row does not match its checksum. A page before the last may be empty.
-  Result<wire::UsagePage> read_page(const wire::UsageQuery& query);
+  // A checkpoint is valid only for the `view_digest` with which it was read.
+  Result<wire::UsagePage> read_page(const wire::UsageQuery& query, uint64_t view_digest = 0,
+                                    uint32_t current_day = get_current_day());
+
+  // For an archive. Merges the page's counters, and then stores its checkpoint.
+  Status merge_page(const std::string& server_name, const wire::UsagePage& page);
+  Result<wire::UsageCheckpoint> read_checkpoint(const std::string& server_name);
+  // Calls `visit` for each day, hospital and model in turn, so its memory is that of one such row's counters. kDataLoss
+  // if a row does not match its checksum.
+  Status visit_totals(bool is_by_version, const std::function<void(const Key&, const Total&)>& visit);
 
  private:
   CounterStore(std::unique_ptr<storage::SqliteDatabase> database, size_t max_daily_counter_count);
 
+  Status upgrade_tables();
   Status add_missing_checksums();
   Status record_owner(const std::string& model_name, const std::string& vendor_name, uint32_t current_day);
 

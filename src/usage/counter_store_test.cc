@@ -80,9 +80,72 @@ TEST_F(CounterStoreTest, AttemptsCountOnceIfOnlyOneServerNamesItsPair) {
   EXPECT_EQ(read_totals().at(key_).attempt_count, 1);
 }
 
+TEST_F(CounterStoreTest, ACheckpointSkipsOnlyClosedDaysOfTheSameFileAndView) {
+  const auto write_days = [&](std::initializer_list<uint32_t> days) {
+    for (const uint32_t day : days) {
+      LocalCounters client(UsageCounter::SOURCE_CLIENT);
+      ASSERT_TRUE(open_store()->merge_counters({increment_counter(client, {day, "north", "chest"})}).is_ok());
+    }
+  };
+  write_days({80, 81, 95, 82});
+  wire::UsageQuery query;
+  query.set_last_day(UINT32_MAX);
+  const auto count_rows = [&](uint64_t view_digest) {
+    return open_store()->read_page(query, view_digest, 100)->counters_size();
+  };
+  const auto archive = *CounterStore::open_file(directory_ / "archive.sqlite");
+  ASSERT_TRUE(archive->merge_page("server", *open_store()->read_page(query, 7, 100)).is_ok());
+  *query.mutable_checkpoint() = *archive->read_checkpoint("server");
+  EXPECT_EQ(count_rows(7), 2);
+  EXPECT_EQ(count_rows(8), 4);
+  std::filesystem::remove(directory_ / "usage.sqlite");
+  write_days({80, 81, 95});
+  EXPECT_EQ(count_rows(7), 3);
+}
+
+TEST_F(CounterStoreTest, ACheckpointPassesNoOpenRowOfAnEarlierPage) {
+  std::vector<UsageCounter> copies;
+  for (size_t index = 0; index < CounterStore::kPageCounterCount + 5; ++index) {
+    LocalCounters client(UsageCounter::SOURCE_CLIENT);
+    copies.push_back(increment_counter(client, {index == 3 ? 100U : 80U, "north", "chest"}));
+  }
+  ASSERT_TRUE(open_store()->merge_counters(copies).is_ok());
+  wire::UsageQuery query;
+  do {
+    const wire::UsagePage page = *open_store()->read_page(query, 0, 100);
+    query.set_cursor(page.next_cursor());
+    *query.mutable_checkpoint() = page.checkpoint();
+  } while (query.cursor() != 0);
+  EXPECT_EQ(query.checkpoint().row_index(), 3);
+}
+
+TEST_F(CounterStoreTest, TotalsNameTheVersionUnlessAServersCounterLacksIt) {
+  LocalCounters leader(UsageCounter::SOURCE_PARTY0, 7);
+  LocalCounters follower(UsageCounter::SOURCE_PARTY1, 7);
+  const std::string first_id(16, 'a');
+  const std::string second_id(16, 'b');
+  ASSERT_TRUE(open_store()
+                  ->merge_counters({increment_counter(leader, {100, "north", "chest", first_id}),
+                                    increment_counter(leader, {100, "north", "chest", second_id}),
+                                    increment_counter(leader, {101, "north", "chest", second_id}),
+                                    increment_counter(follower, {101, "north", "chest"})})
+                  .is_ok());
+  const auto list_totals = [&](bool is_by_version) {
+    std::vector<std::pair<std::string, uint64_t>> totals;
+    const auto add_total = [&](const Key& key, const Total& total) {
+      totals.emplace_back(key.version_id, total.attempt_count);
+    };
+    EXPECT_TRUE(open_store()->visit_totals(is_by_version, add_total).is_ok());
+    return totals;
+  };
+  using ::testing::Pair;
+  EXPECT_THAT(list_totals(true), ::testing::ElementsAre(Pair(first_id, 1), Pair(second_id, 1), Pair("", 1)));
+  EXPECT_THAT(list_totals(false), ::testing::ElementsAre(Pair("", 2), Pair("", 1)));
+}
+
 TEST_F(CounterStoreTest, ADamagedRowFailsEveryQuery) {
-  for (const std::string assignment :
-       {"count = 16385", "day = 228", "source = 1", "model = 'chesu'", "hospital = 'norti'", "vendor = 'other'"}) {
+  for (const std::string assignment : {"count = 16385", "day = 228", "source = 1", "model = 'chesu'",
+                                       "hospital = 'norti'", "vendor = 'other'", "version = x'00'"}) {
     std::filesystem::remove(directory_ / "usage.sqlite");
     LocalCounters client(UsageCounter::SOURCE_CLIENT);
     ASSERT_TRUE(open_store()->merge_counters({increment_counter(client, key_)}).is_ok());

@@ -39,6 +39,9 @@ Status validate_counter(const wire::UsageCounter& counter) {
   TWINFER_RETURN_IF_ERROR(AttemptId::parse_bytes(counter.id()));
   TWINFER_RETURN_IF_ERROR(identity::validate_name(counter.hospital_name()));
   TWINFER_RETURN_IF_ERROR(identity::validate_name(counter.model_name()));
+  if (!counter.version_id().empty()) {
+    TWINFER_RETURN_IF_ERROR(ModelVersionId::parse_bytes(counter.version_id()));
+  }
   if (!wire::UsageCounter::Source_IsValid(counter.source())) {
     return make_error(ErrorCode::kInvalidArgument, "source {} is unknown", static_cast<int>(counter.source()));
   }
@@ -60,6 +63,7 @@ const wire::UsageCounter& LocalCounters::increment_counter(const Key& key, Attem
     counter.set_day(key.day);
     counter.set_hospital_name(key.hospital_name);
     counter.set_model_name(key.model_name);
+    counter.set_version_id(key.version_id);
     counter.set_source(source_);
   }
   counter.set_count(counter.count() + 1);
@@ -83,19 +87,24 @@ std::vector<wire::UsageCounter> CounterSet::list_counters() const {
   return counters;
 }
 
-std::map<Key, Total> CounterSet::compute_totals() const {
+std::map<Key, Total> CounterSet::compute_totals(bool is_by_version) const {
   // One counter of an unknown pair may count the same attempts as any other, so all pairs then count as one.
   std::set<Key> keys_with_unknown_pair;
+  std::set<Key> keys_with_unknown_version;
   for (const auto& [key, counter] : counters_) {
     if (counter.source() != wire::UsageCounter::SOURCE_CLIENT && !read_pair_id(counter)) {
       keys_with_unknown_pair.insert(std::get<Key>(key));
     }
+    if (!is_by_version || (counter.source() != wire::UsageCounter::SOURCE_CLIENT && counter.version_id().empty())) {
+      keys_with_unknown_version.insert(std::get<Key>(key));
+    }
   }
   std::map<std::pair<Key, std::optional<uint32_t>>, std::array<uint64_t, wire::UsageCounter::Source_ARRAYSIZE>> sums;
   for (const auto& [counter_key, counter] : counters_) {
-    const Key& key = std::get<Key>(counter_key);
-    sums[{key, keys_with_unknown_pair.contains(key) ? std::nullopt : read_pair_id(counter)}].at(counter.source()) +=
-        counter.count();
+    Key key = std::get<Key>(counter_key);
+    const std::optional<uint32_t> pair_id = keys_with_unknown_pair.contains(key) ? std::nullopt : read_pair_id(counter);
+    key.version_id = keys_with_unknown_version.contains(key) ? "" : counter.version_id();
+    sums[{key, pair_id}].at(counter.source()) += counter.count();
   }
   std::map<Key, Total> totals;
   for (const auto& [key_and_pair, sum] : sums) {

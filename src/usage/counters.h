@@ -33,6 +33,7 @@ struct Key {
   uint32_t day = 0;
   std::string hospital_name;
   std::string model_name;
+  std::string version_id;  // 16 bytes, or empty if it is unknown or ignored.
 
   auto operator<=>(const Key&) const = default;  // NOLINT(modernize-use-nullptr): a false positive
 };
@@ -68,10 +69,12 @@ class CounterSet {
   void merge_counter(const wire::UsageCounter& counter);
   size_t get_size() const { return counters_.size(); }
   std::vector<wire::UsageCounter> list_counters() const;
-  std::map<Key, Total> compute_totals() const;
+  // A day's versions stay unknown if a server's counter names none, since any other may count the same attempts.
+  std::map<Key, Total> compute_totals(bool is_by_version = false) const;
 
  private:
-  std::map<std::tuple<Key, int, std::string>, wire::UsageCounter> counters_;  // By key, source and id.
+  std::map<std::tuple<Key, int, std::string>, wire::UsageCounter>
+      counters_;  // By key without the version, source and id.
 };
 
 }  // namespace twinfer::usage

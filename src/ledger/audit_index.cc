@@ -1,0 +1,122 @@
+#include "ledger/audit_index.h"
+
+#include "ledger/use_tables.h"
+#include "storage/sqlite_format.h"
+
+namespace twinfer::ledger {
+namespace {
+
+using storage::SqliteDatabase;
+
+// `parties` has one bit for each party whose sources hold the use. Triggers keep the totals, so no query scans a table.
+constexpr std::string_view kIndexSchema = R"(
+  CREATE TABLE totals (table_name PRIMARY KEY, id_count, repeated_id_count);
+  CREATE TABLE sessions (session_id PRIMARY KEY, record_count, last_number, last_matched_number) WITHOUT ROWID;)";
+
+// {0} is the table's name, and {1} its columns.
+constexpr std::string_view kUseSchema = R"(
+  CREATE TABLE {0} ({1}, parties, PRIMARY KEY ({1})) WITHOUT ROWID;
+  INSERT INTO totals VALUES ('{0}', 0, 0);
+  CREATE TRIGGER count_{0} AFTER INSERT ON {0} BEGIN
+    UPDATE totals SET (id_count, repeated_id_count) =
+      (SELECT id_count + (count(*) = 1), repeated_id_count + (count(*) = 2) FROM {0} WHERE id = new.id)
+    WHERE table_name = '{0}';
+  END;)";
+
+// {1} is 1 for the row that stands for its record.
+constexpr std::string_view kRecordSchema = R"(
+  CREATE INDEX unmatched_{0} ON {0} (session_id, sequence_number) WHERE parties != 3;
+  CREATE TRIGGER add_{0} AFTER INSERT ON {0} BEGIN
+    INSERT INTO sessions VALUES (new.session_id, {1}, new.sequence_number, iif(new.parties = 3, new.sequence_number, -1))
+    ON CONFLICT DO UPDATE SET record_count = record_count + excluded.record_count,
+      last_number = max(last_number, excluded.last_number),
+      last_matched_number = max(last_matched_number, excluded.last_matched_number);
+  END;
+  CREATE TRIGGER match_{0} AFTER UPDATE ON {0} WHEN new.parties = 3 BEGIN
+    UPDATE sessions SET last_matched_number = max(last_matched_number, new.sequence_number)
+    WHERE session_id = new.session_id;
+  END;)";
+
+constexpr std::string_view kUnmatchedUses = R"(
+  (SELECT session_id, sequence_number FROM bundle_uses WHERE parties != 3
+   UNION ALL SELECT session_id, sequence_number FROM mask_uses WHERE parties != 3))";
+
+Result<SqliteDatabase> open_index(const std::filesystem::path& path) {
+  std::string schema(kIndexSchema);
+  for (const UseTable& table : kUseTables) {
+    schema += fmt::format(kUseSchema, table.name, table.columns);
+  }
+  schema +=
+      fmt::format(kRecordSchema, "bundle_uses", "new.bundle_index = 0") + fmt::format(kRecordSchema, "mask_uses", 1);
+  return storage::open_durable_database(std::filesystem::absolute(path),
+                                        {"twinfer audit index", 0x54574149 /* TWAI */, 1, schema},
+                                        "PRAGMA cache_size = -65536");
+}
+
+// The rows come in the order of their key, so each page of the index is written once.
+Status copy_uses(const UseTable& table, SqliteDatabase& merged, SqliteDatabase& index) {
+  std::string placeholders = "?";
+  for (auto count = std::ranges::count(table.columns, ',') + 1; count > 0; --count) {
+    placeholders += ", ?";
+  }
+  const std::string insertion = fmt::format(
+      "INSERT INTO {} VALUES ({}) ON CONFLICT DO UPDATE SET parties = parties | excluded.parties "
+      "WHERE excluded.parties & ~parties != 0",
+      table.name, placeholders);
+  std::vector<SqliteDatabase::Parameter> values;
+  const auto insert_row = [&](const SqliteDatabase::Row& row) {
+    values.clear();
+    for (int column = 0; column < row.get_column_count(); ++column) {
+      if (row.is_integer(column)) {
+        values.emplace_back(row.get_integer(column));
+      } else {
+        const std::string_view bytes = row.get_bytes(column);
+        values.emplace_back(Bytes(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
+      }
+    }
+    return index.run_statement_with(insertion, values, {});
+  };
+  return merged.run_statement(
+      fmt::format("SELECT {0}, iif(source_count > 1, 3, coalesce(1 << first_party, 0)) FROM temp.{1} ORDER BY {0}",
+                  table.columns, table.name),
+      {}, insert_row);
+}
+
+Result<AuditReport> read_totals(SqliteDatabase& index) {
+  AuditReport report;
+  const auto select_total = [](std::string_view column, std::string_view table) {
+    return fmt::format("SELECT {} FROM totals WHERE table_name = '{}'", column, table);
+  };
+  const std::vector<std::pair<uint64_t*, std::string>> queries = {
+      {&report.consumed_bundle_count, select_total("id_count", "bundle_uses")},
+      {&report.reused_bundle_count, select_total("repeated_id_count", "bundle_uses")},
+      {&report.opened_weight_mask_count, select_total("id_count", "mask_uses")},
+      {&report.reused_weight_mask_count, select_total("repeated_id_count", "mask_uses")},
+      {&report.refused_reuse_count, "SELECT count(*) FROM refusals"},
+      {&report.repeated_seed_count, select_total("repeated_id_count", "seed_uses")},
+      {&report.unmatched_record_count, fmt::format("SELECT count(*) FROM {}", kUnmatchedUses)},
+      {&report.skipped_record_count, fmt::format("SELECT count(*) FROM {} CROSS JOIN sessions USING (session_id) "
+                                                 "WHERE sequence_number <= last_matched_number",
+                                                 kUnmatchedUses)},
+      {&report.unmatched_session_count, "SELECT count(*) FROM sessions WHERE last_matched_number < 0"},
+      {&report.missing_record_count, "SELECT coalesce(sum(max(last_number + 1 - record_count, 0)), 0) FROM sessions"}};
+  for (const auto& [count, query] : queries) {
+    TWINFER_ASSIGN_OR_RETURN(*count, index.query_integer(query));
+  }
+  return report;
+}
+
+}  // namespace
+
+Result<AuditReport> update_audit_index(const std::filesystem::path& path, SqliteDatabase& merged) {
+  TWINFER_ASSIGN_OR_RETURN(SqliteDatabase index, open_index(path));
+  TWINFER_RETURN_IF_ERROR(index.run_transaction([&]() -> Status {
+    for (const UseTable& table : kUseTables) {
+      TWINFER_RETURN_IF_ERROR(copy_uses(table, merged, index));
+    }
+    return {};
+  }));
+  return read_totals(index);
+}
+
+}  // namespace twinfer::ledger
