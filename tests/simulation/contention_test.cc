@@ -440,11 +440,11 @@ class SlowModelTest : public SimulationTest, public ::testing::WithParamInterfac
 TEST_P(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
   start_with_large_model();
   for (size_t index = 0; index < 240; ++index) {
-    while (simulation_->get_hospital(1).get_open_request_count() < 12) {
+    while (simulation_->get_hospital(1).get_open_request_count() < (getenv("ALONE") ? 0 : 12)) {
       simulation_->get_hospital(1).submit_model_scan("large", 600s, Priority::kLive);
     }
     simulation_->get_hospital(0).submit_scan(10s, Priority::kLive);
-    simulation_->run_for(250ms);
+    simulation_->run_for(from_seconds(1 / atof(getenv("RATE"))));
   }
   simulation_->run_for(3s);
   fmt::print("timely: {} of 240; large: {}\n", count_results(0, 3s), count_results(1, 1h));
@@ -457,7 +457,9 @@ TEST_P(SlowModelTest, ItsFirstScanGetsNoSecondAttemptAndOutlastsADrain) {
   scenario_.pair_count = 2;
   scenario_.server.drain_timeout = 2s;
   start_with_large_model();
-  offer_load(4, 2s);
+  for (size_t index = 0; index < 6; ++index) {
+    simulation_->get_hospital(0).submit_scan(10s, Priority::kLive);
+  }
   simulation_->run_for(3s);
   simulation_->get_hospital(1).submit_model_scan("large", 10s, Priority::kLive);
   simulation_->run_for(3s);

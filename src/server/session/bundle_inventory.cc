@@ -29,6 +29,12 @@ size_t count_triple_bytes(const SessionVersion& version) {
   return version.pool == nullptr ? 0 : version.pool->get_triples().get_ready_bytes();
 }
 
+// A slower model's order or scan may occupy the supply for seconds, which only a nearly full pool outlasts.
+bool is_refilling(const SessionVersion& version) {
+  return version.demand.has_live_requests() && version.pool->get_oldest_order_time() != TimePoint::max() &&
+         4 * version.pool->get_opened_count() < 3 * version.plan.target_slot_count;
+}
+
 }  // namespace
 
 BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& memory,
@@ -235,6 +241,13 @@ size_t BundleInventory::get_faster_reserve_bytes(const SessionVersion& version) 
   return bundle_bytes + 2 * admission::kStudyScanCount * scan_bytes;
 }
 
+bool BundleInventory::must_defer_scan(ModelVersionId version_id) const {
+  const SessionVersion& version = versions_.at(version_id);
+  return version.has_running_scan() && std::ranges::any_of(versions_, [&](const auto& entry) {
+           return is_faster(entry.second, version) && is_refilling(entry.second);
+         });
+}
+
 size_t BundleInventory::get_scan_memory_bytes(ModelVersionId version_id) const {
   const SessionVersion& version = versions_.at(version_id);
   const size_t available_bytes = get_available_bytes(version_id);
@@ -252,10 +265,10 @@ bool BundleInventory::must_yield_supply(const SessionVersion& version, const Ses
   if (!session_.source.can_abort_work() && version.pool->get_oldest_order_time() != TimePoint::max()) {
     return true;
   }
-  const bool is_starved = !version.demand.has_only_backfill() &&
-                          version.supply_time_s < admission::kMinSupplyFraction * other.supply_time_s;
-  return !is_starved && other.plan.pacing_duration == Duration::zero() &&
-         other.pool->get_oldest_order_time() != TimePoint::max();
+  if (version.demand.has_only_backfill()) {
+    return other.plan.pacing_duration == Duration::zero() && other.pool->get_oldest_order_time() != TimePoint::max();
+  }
+  return is_refilling(other) && version.supply_time_s >= admission::kMinSupplyFraction * other.supply_time_s;
 }
 
 // Without dealers, a version's first weight mask and bundle occupy the cores and the link for seconds. Versions

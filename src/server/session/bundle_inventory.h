@@ -38,6 +38,8 @@ class BundleInventory {
   size_t get_available_bytes(ModelVersionId version_id) const { return arbiter_.get_available_bytes(version_id); }
   // The same, less what a loaded version's further scans must leave to faster models.
   size_t get_scan_memory_bytes(ModelVersionId version_id) const;
+  // Whether a loaded version's further scans would take the link from a faster model's refill.
+  bool must_defer_scan(ModelVersionId version_id) const;
   // Those that are loaded, or that clients wait for.
   std::vector<ModelVersionId> list_versions() const;
   Status check_version(ModelVersionId version_id) const { return loader_.check_version(version_id); }

@@ -135,10 +135,11 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
   }
   const size_t fitting_count =
       inventory_.get_scan_memory_bytes(version_id) / pool->get_model().tiled->scan_memory_bytes;
-  load.set_resources(
-      {{{pool->get_usable_count(load.running_count == 0), inventory_.get_plan(version_id).target_slot_count},
-        {fitting_count, fitting_count + load.running_count},
-        {max_scan_count - load.running_count, max_scan_count}}});
+  const size_t bundle_count =
+      inventory_.must_defer_scan(version_id) ? 0 : pool->get_usable_count(load.running_count == 0);
+  load.set_resources({{{bundle_count, inventory_.get_plan(version_id).target_slot_count},
+                       {fitting_count, fitting_count + load.running_count},
+                       {max_scan_count - load.running_count, max_scan_count}}});
   const admission::OrderPlan& plan = inventory_.get_plan(version_id);
   load.set_pool_deficit({pool->get_opened_count() + pool->get_triples().get_ready_count(),
                          plan.target_slot_count + plan.target_triple_count});
