@@ -34,10 +34,12 @@ struct PathLengths {
   std::optional<uint64_t> remaining;  // With the node's own. Empty if no output depends on the node.
 };
 
-std::vector<PathLengths> measure_paths(const model::Program& program) {
+// The gates of each node with `is_long` are long ones.
+std::vector<PathLengths> measure_paths(const model::Program& program, const std::vector<bool>& is_long) {
   const auto count_flights = [&](size_t index) {
     const NominalFlights flights = count_nominal_flights(program.nodes[index]);
-    return flights.in_gates + flights.in_openings;
+    return flights.in_gates + flights.in_openings +
+           (is_long[index] && flights.has_long_form ? kLongGateFlightCount : 0);
   };
   std::vector<PathLengths> paths(program.nodes.size());
   for (size_t index = 0; index < paths.size(); ++index) {
@@ -82,7 +84,7 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
     : flight_costs_(program.nodes.size()) {
   const uint64_t round_trip_ms = std::min(link.round_trip_ms, kMaxLinkProfile.round_trip_ms);
   const uint64_t mbit_s = std::min(link.bandwidth_mbit_s, kMaxLinkProfile.bandwidth_mbit_s);
-  const std::vector<PathLengths> paths = measure_paths(program);
+  const std::vector<PathLengths> paths = measure_paths(program, std::vector<bool>(program.nodes.size()));
   const uint64_t flight_count = std::ranges::max(paths, {}, &PathLengths::remaining).remaining.value_or(0);
   const uint64_t latency_per_mille = compute_latency_per_mille(
       flight_count * round_trip_ms / 2, std::min(link.latency_target_ms, kMaxLinkProfile.latency_target_ms));
@@ -99,11 +101,20 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
   const uint64_t flight_bits = round_trip_ms * mbit_s * (mode == Mode::kDealer ? 1000 : 500);
   const uint64_t flight_cost = kOnlineBitCost * flight_bits * latency_per_mille / kPerMille;
 
+  // A critical gate pays for each flight. Another is long only if its paths then stay within the critical one.
+  std::vector<bool> has_slack;
+  for (const PathLengths& path : paths) {
+    has_slack.push_back(path.remaining != flight_count - path.preceding);
+  }
+  for (const PathLengths& path : measure_paths(program, has_slack)) {
+    allows_long_gates_.push_back(!has_slack[allows_long_gates_.size()] ||
+                                 path.preceding + path.remaining.value_or(0) <= flight_count);
+  }
+
   // A flight is saved only if every critical gate at its depth saves it, so those share its cost.
   std::map<uint64_t, std::vector<size_t>> critical_gates;
   for (size_t index = 0; index < paths.size(); ++index) {
-    if (paths[index].remaining == flight_count - paths[index].preceding &&
-        count_nominal_flights(program.nodes[index]).in_gates > 0) {
+    if (!has_slack[index] && count_nominal_flights(program.nodes[index]).in_gates > 0) {
       critical_gates[paths[index].preceding].push_back(index);
     }
   }
@@ -124,6 +135,7 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
 CostWeights CostModel::get_weights(model::TensorIndex node_index, size_t element_count) const {
   CostWeights weights = weights_;
   weights.flight = flight_costs_[node_index] / (count_blocks(element_count) * ring::kBlockElementCount);
+  weights.allows_long_gates = allows_long_gates_[node_index];
   return weights;
 }
 
@@ -131,7 +143,9 @@ CostWeights adapt_to_ot_gates(const CostWeights& weights, Mode mode) {
   if (mode == Mode::kPair) {
     return weights;
   }
-  return {.ot = 0, .flight = weights.flight / 2 * kOnlineBitCost / (kOnlineBitCost + weights.dealer_bit)};
+  return {.ot = 0,
+          .flight = weights.flight / 2 * kOnlineBitCost / (kOnlineBitCost + weights.dealer_bit),
+          .allows_long_gates = weights.allows_long_gates};
 }
 
 const WidthCosts& get_width_costs() {

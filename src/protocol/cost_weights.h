@@ -14,6 +14,8 @@ inline constexpr uint64_t kOnlineBitCost = 120;
 // Per element. With more, one piece of a gate's material would exceed a chunk.
 inline constexpr unsigned kMaxStoredBits = kMaxChunkBytes / kMaxPieceBlockCount / ring::kBlockBytesPerBit;
 
+inline constexpr uint64_t kLongGateFlightCount = 2;
+
 // What a gate of either mode uses, per element.
 struct GateUsage {
   uint64_t online_bits = 0;  // The sum of both directions.
@@ -27,6 +29,8 @@ struct CostWeights {
   uint64_t ot = kOnlineBitCost;
   uint64_t dealer_bit = kOnlineBitCost / 3;
   uint64_t flight = 0;  // One element's part.
+  // Whether a gate may take up to kLongGateFlightCount more flights than its operation's nominal ones.
+  bool allows_long_gates = false;
 
   uint64_t weigh_usage(const GateUsage& usage) const {
     return kOnlineBitCost * usage.online_bits + ot * usage.ot_count + dealer_bit * usage.dealer_bits +

@@ -11,7 +11,9 @@ class SplineLowering final : public OperationLowering<model::Spline> {
     return {.ring_bits = spline.input_bits, .is_read_unopened = true};
   }
 
-  NominalFlights count_nominal_flights(const model::Spline& /*spline*/) const override { return {.in_gates = 5}; }
+  NominalFlights count_nominal_flights(const model::Spline& /*spline*/) const override {
+    return {.in_gates = kNominalSplineLevelCount, .has_long_form = true};
+  }
 
   // A chunk may hold a single block.
   NodeSize bound_size(const model::Spline& spline, const SizeContext& context) const override {

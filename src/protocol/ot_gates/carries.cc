@@ -114,12 +114,13 @@ std::vector<DigitForms> build_digits(Formula& formula, std::span<const Bit> bits
 // For the sides' digits a and b, the outgoing carry is the majority of the incoming carry, the carry of
 // ceil(a / 2) + floor(b / 2) and the carry of floor(a / 2) + ceil(b / 2).
 std::vector<DigitForms> add_digits(Formula& formula, std::span<const Bit> bits, const CarryDigits& digits,
-                                   CarryLevels levels) {
+                                   CarryLevels levels, bool has_incoming_carry) {
   std::vector<DigitForms> forms;
   for (const unsigned width : digits) {
+    const bool is_lowest = forms.empty() && !has_incoming_carry;
     const std::span<const Bit> digit = bits.first(width);
-    if (levels != CarryLevels::kTwoHalved || forms.empty() || width < 2 || width > kMaxHalvedDigitBits) {
-      forms.push_back(build_digit_forms(formula, digit, formula.add_inputs(digit), forms.empty()));
+    if (levels != CarryLevels::kTwoHalved || is_lowest || width < 2 || width > kMaxHalvedDigitBits) {
+      forms.push_back(build_digit_forms(formula, digit, formula.add_inputs(digit), is_lowest));
     } else {
       forms.push_back({add_half_digit(formula, digit, 0), add_half_digit(formula, digit, 1), true});
     }

@@ -61,7 +61,7 @@ std::vector<DigitForms> build_digits(Formula& formula, std::span<const Bit> bits
                                      const CarryDigits& digits);
 // Commits the digits at the start of `bits`. With kTwoHalved, halves those for which that takes fewer bits.
 std::vector<DigitForms> add_digits(Formula& formula, std::span<const Bit> bits, const CarryDigits& digits,
-                                   CarryLevels levels);
+                                   CarryLevels levels, bool has_incoming_carry = false);
 std::vector<Digit> evaluate_digits(Formula& formula, const std::vector<DigitForms>& digits);
 
 struct JoinedDigits {

@@ -7,32 +7,55 @@
 namespace twinfer::protocol {
 namespace {
 
-// Halved digits fit the pads at every valid width. A narrow gate keeps to pads of one word, which cost the least time.
-std::shared_ptr<const OtGate> build_cheapest_gate(const CostWeights& weights, size_t input_count,
-                                                  const GateRings& rings,
-                                                  const std::function<Word(OtGateBuilder&, CarryLevels)>& describe) {
-  std::pair<uint64_t, CarryLevels> best{UINT64_MAX, CarryLevels::kTwoHalved};
-  for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo, CarryLevels::kOne}) {
-    const OtGateCost cost =
-        count_ot_gate_cost([&](OtGateBuilder& builder) { return describe(builder, levels); }, input_count);
+// The first form is the default. A narrow gate keeps to pads of one word, which cost the least time.
+std::shared_ptr<const OtGate> build_cheapest_form(const CostWeights& weights, size_t input_count,
+                                                  const GateRings& rings, std::span<const OtGateDescription> forms) {
+  std::pair<uint64_t, size_t> best{UINT64_MAX, 0};
+  for (size_t index = 0; index < forms.size(); ++index) {
+    const OtGateCost cost = count_ot_gate_cost(forms[index], input_count);
     if (cost.max_pad_bits <= (rings.is_wide() ? kMaxPadBits : kPadWordBits) &&
         std::ranges::max(cost.stored_bits) <= kMaxStoredBits) {
-      best = std::min(best, {weights.weigh_usage(cost.get_usage()), levels});
+      best = std::min(best, {weights.weigh_usage(cost.get_usage()), index});
     }
   }
-  return build_ot_gate([&](OtGateBuilder& builder) { return describe(builder, best.second); }, input_count, rings);
+  return build_ot_gate(forms[best.second], input_count, rings);
+}
+
+using LevelsDescription = std::function<Word(OtGateBuilder&, CarryLevels)>;
+
+// Halved digits fit the pads at every valid width.
+std::vector<OtGateDescription> list_forms(const LevelsDescription& describe) {
+  std::vector<OtGateDescription> forms;
+  for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo, CarryLevels::kOne}) {
+    forms.emplace_back([=](OtGateBuilder& builder) { return describe(builder, levels); });
+  }
+  return forms;
+}
+
+std::shared_ptr<const OtGate> build_cheapest_gate(const CostWeights& weights, size_t input_count,
+                                                  const GateRings& rings, const LevelsDescription& describe) {
+  return build_cheapest_form(weights, input_count, rings, list_forms(describe));
 }
 
 }  // namespace
 
 std::shared_ptr<const OtGate> create_ot_requantize_gate(const RequantizeWidths& widths, GuardBit guard_bit,
                                                         const CostWeights& weights) {
-  return build_cheapest_gate(weights, 1 + count_guard_bits(guard_bit), {widths.input_bits, widths.output_bits},
-                             [&](OtGateBuilder& builder, CarryLevels levels) {
-                               return describe_requantize(builder,
-                                                          choose_requantize_digits(widths, guard_bit, levels, weights),
-                                                          levels, widths.output_bits, guard_bit, widths.range_check);
-                             });
+  std::vector<OtGateDescription> forms = list_forms([&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_requantize(builder, choose_requantize_digits(widths, guard_bit, levels, weights), levels,
+                               widths.output_bits, guard_bit, widths.range_check);
+  });
+  const bool has_long_forms = weights.allows_long_gates && count_guard_bits(guard_bit) + widths.shift > 0;
+  for (size_t group_size = 1; has_long_forms && group_size <= kMaxLongGroupSize; ++group_size) {
+    for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo}) {
+      forms.emplace_back([&, group_size, levels](OtGateBuilder& builder) {
+        return describe_long_requantize(builder,
+                                        choose_long_requantize_digits(widths, guard_bit, levels, group_size, weights),
+                                        levels, group_size, widths.output_bits, guard_bit, widths.range_check);
+      });
+    }
+  }
+  return build_cheapest_form(weights, 1 + count_guard_bits(guard_bit), {widths.input_bits, widths.output_bits}, forms);
 }
 
 std::shared_ptr<const OtGate> create_ot_truncate_gate(const TruncateWidths& widths, GuardBit guard_bit,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/ot_gates/product_sum.h"
 #include "protocol/ot_gates/selection.h"
 
 namespace twinfer::protocol {
@@ -105,6 +106,72 @@ Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, c
   return {std::move(join), joined[0].carry, joined[1].carry, joined[2].carry, std::move(limit_factors)};
 }
 
+// XOR shares, for a long gate.
+struct LongConditions {
+  Bit low_carry;
+  Bit high_carry;
+  // From the low carry on, their outgoing carry is is_inside. Each carry is XORed with [H is even].
+  std::vector<Digit> inside_digits;
+};
+
+// Joins each group of digits to one.
+std::vector<DigitForms> group_digits(Formula& formula, std::span<const Digit> digits, size_t group_size) {
+  std::vector<DigitForms> groups;
+  for (size_t begin = 0; begin < digits.size(); begin += group_size) {
+    const std::span<const Digit> group = digits.subspan(begin, std::min(group_size, digits.size() - begin));
+    if (group.size() == 1) {
+      groups.push_back({{Form(), group[0].carry}, {Form(), group[0].propagate}});
+      continue;
+    }
+    const Form lowest_propagate = formula.add_input(group[0].propagate);
+    JoinedDigits joined = join_digits(formula, group);
+    const Form largest = joined.propagate_factors.back();
+    joined.propagate_factors.back() = lowest_propagate;
+    groups.push_back({joined.carry,
+                      {formula.multiply_forms(formula.multiply_forms(joined.propagate_factors), largest),
+                       formula.get_builder().get_constant_bit(false)}});
+  }
+  return groups;
+}
+
+// Takes two levels.
+LongConditions build_long_conditions(OtGateBuilder& builder, std::span<const Bit> bits,
+                                     const OtRequantizeDigits& digits, CarryLevels levels, size_t group_size) {
+  const std::span<const Bit> middle_bits = bits.subspan(count_bits(digits.low));
+  const std::span<const Bit> high_bits = middle_bits.subspan(count_bits(digits.middle), count_bits(digits.high));
+  Formula formula(builder);
+  const std::vector<DigitForms> low_forms = add_digits(formula, bits, digits.low, levels);
+  const std::vector<DigitForms> middle_forms = add_digits(formula, middle_bits, digits.middle, levels, true);
+  const std::vector<Form> high_inputs = formula.add_inputs(high_bits);
+  const std::vector<DigitForms> high_forms = build_digits(formula, high_bits, high_inputs, digits.high);
+  const std::vector<Form> tests = build_zero_tests(formula, high_bits, high_inputs);
+  const std::vector<Digit> low = evaluate_digits(formula, low_forms);
+  std::vector<Digit> middle = evaluate_digits(formula, middle_forms);
+  const std::vector<Digit> high = evaluate_digits(formula, high_forms);
+  const Bit is_even = high_bits[0] ^ builder.share_one_bit();
+  for (Digit& digit : middle) {
+    digit.carry = digit.carry ^ is_even;
+  }
+  for (const Form& test : tests) {
+    middle.push_back({builder.get_constant_bit(false), formula.share_form(test)});
+  }
+
+  Formula join(builder);
+  const std::array carries{join_digits(join, low).carry, join_digits(join, high).carry};
+  const std::vector<DigitForms> groups = group_digits(join, middle, group_size);
+  LongConditions conditions{share_form(join, carries[0]), share_form(join, carries[1]), evaluate_digits(join, groups)};
+  conditions.inside_digits.insert(conditions.inside_digits.begin(), {conditions.low_carry ^ is_even});
+  return conditions;
+}
+
+// The condition that a single limit multiplies is_inside by.
+std::optional<Bit> share_parity_condition(OtGateBuilder& builder, Bit is_odd, RangeCheck check) {
+  if (!checks_one_limit(check)) {
+    return std::nullopt;
+  }
+  return check == RangeCheck::kUpper ? is_odd ^ builder.share_one_bit() : is_odd;
+}
+
 }  // namespace
 
 Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
@@ -116,11 +183,8 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
   const Bit top_bit = bits[low_bits + activation_bits + count_bits(digits.high)];
   const Word word =
       extract_bits(builder.get_input(), shift, activation_bits) - (builder.share_one_word() << activation_bits);
-  std::optional<Bit> parity_condition;
-  if (checks_one_limit(range_check)) {
-    const Bit is_odd = bits[low_bits + activation_bits];
-    parity_condition = range_check == RangeCheck::kUpper ? is_odd ^ builder.share_one_bit() : is_odd;
-  }
+  const std::optional<Bit> parity_condition =
+      share_parity_condition(builder, bits[low_bits + activation_bits], range_check);
   auto [formula, low_form, range_form, high_form, limit_factors] =
       build_conditions(builder, bits, digits, levels, range_check);
   Selection selection(formula, word, activation_bits + 1, low_bits > 0, parity_condition);
@@ -150,6 +214,41 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
     builder.set_range_bit(range_check == RangeCheck::kUpper ? range_bit : range_bit ^ builder.share_one_bit());
   }
   return result;
+}
+
+Word describe_long_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
+                              size_t group_size, unsigned output_bits, GuardBit guard_bit, RangeCheck range_check) {
+  const unsigned low_bits = count_bits(digits.low);
+  const unsigned activation_bits = count_bits(digits.middle);
+  const unsigned ring_bits = std::min(activation_bits + 1, output_bits);
+  const std::vector<Bit> bits = slice_input(builder, guard_bit);
+  const Bit is_odd = bits[low_bits + activation_bits];
+  const Bit top_bit = bits[low_bits + activation_bits + count_bits(digits.high)] ^ builder.share_one_bit();
+  const std::optional<Bit> parity_condition = share_parity_condition(builder, is_odd, range_check);
+  const Word middle = extract_bits(builder.get_input(), low_bits - count_guard_bits(guard_bit), activation_bits);
+  const LongConditions conditions = build_long_conditions(builder, bits, digits, levels, group_size);
+  const Bit is_non_negative = conditions.high_carry ^ top_bit;
+
+  Formula formula(builder);
+  const Commitment low_carry = builder.commit_bit(formula.get_early_side(), conditions.low_carry);
+  const Bit is_inside = share_form(formula, join_digits(formula, conditions.inside_digits).carry);
+  const Word word =
+      middle + convert_to_ring(builder, low_carry, ring_bits) - (builder.share_one_word() << activation_bits);
+
+  ProductSum product(builder, builder.start_level(), ring_bits);
+  product.add_product(is_inside, word, 1, parity_condition);
+  const Word result = product.compute_sum() + (convert_to_word(is_non_negative) << activation_bits);
+  if (range_check != RangeCheck::kNone) {
+    const Bit range_bit = parity_condition ? is_non_negative ^ product.get_bit_sum() : is_inside;
+    builder.set_range_bit(range_check == RangeCheck::kUpper ? range_bit : range_bit ^ builder.share_one_bit());
+  }
+  if (output_bits == ring_bits) {
+    return result;
+  }
+  // The extension's domain starts at -1.
+  return extend_candidates(builder, builder.start_level(), {result - builder.share_one_word()}, {}, ring_bits,
+                           output_bits) +
+         builder.share_one_word();
 }
 
 // Without the carry, the quotient is at least -1, which the extension allows.

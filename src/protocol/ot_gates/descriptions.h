@@ -29,6 +29,15 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
                          unsigned output_bits, GuardBit guard_bit = GuardBit::kAbsent,
                          RangeCheck range_check = RangeCheck::kNone);
 
+// The same function in six flights, with fewer bits. Needs a low field, and not CarryLevels::kOne.
+//
+// The second level joins the low digits, and groups of `group_size` middle digits and zero tests. The third joins those
+// to is_inside, and converts the low carry. The fourth multiplies the word, and the fifth extends it:
+//   y = is_inside * (middle_0 + middle_1 - 2^activation_bits + low_carry) + 2^activation_bits * [H >= 0]
+Word describe_long_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
+                              size_t group_size, unsigned output_bits, GuardBit guard_bit = GuardBit::kAbsent,
+                              RangeCheck range_check = RangeCheck::kNone);
+
 // floor(x / 2^shift), where `digits` cover any guard bit and `shift` bits. See TruncateWidths.
 Word describe_truncate(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, unsigned quotient_bits,
                        unsigned output_bits, GuardBit guard_bit = GuardBit::kAbsent);

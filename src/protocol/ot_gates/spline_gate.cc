@@ -4,71 +4,11 @@
 #include <bit>
 
 #include "model/spline.h"
+#include "protocol/ot_gates/product_sum.h"
 #include "protocol/ot_gates/selection.h"
 
 namespace twinfer::protocol {
 namespace {
-
-unsigned count_trailing_zeros(int64_t value) { return std::countr_zero(static_cast<uint64_t>(value)); }
-
-// A sum of XOR-shared bits times shared words or constants, modulo 2^ring_bits, in one level. For the sides' shares,
-// bit * word is the sum over both sides of own_bit * own_word + other_bit * (1 - 2 * own_bit) * own_word.
-class ProductSum {
- public:
-  ProductSum(OtGateBuilder& builder, Side early_side, unsigned ring_bits)
-      : builder_(builder), early_side_(early_side), ring_bits_(ring_bits), sum_(builder.get_constant_word(0)) {}
-
-  // These send the early side's messages, so they precede the level's first compute_sum(). `factor` is not 0.
-  void add_constant(Bit bit, int64_t factor) {
-    if (count_trailing_zeros(factor) < ring_bits_) {
-      terms_.push_back({builder_.commit_bit(early_side_, bit), factor});
-    }
-  }
-
-  void add_product(Bit bit, Word word, int64_t factor) {
-    if (count_trailing_zeros(factor) >= ring_bits_) {
-      return;
-    }
-    Term& term = terms_.emplace_back(Term{builder_.commit_bit(early_side_, bit), factor});
-    term.late_ot = builder_.start_ot(1 - early_side_);
-    term.signed_word = select_word(bit, -word, word);
-    term.correction = builder_.send_correction(*term.late_ot, term.signed_word, count_term_bits(term));
-    sum_ = sum_ + multiply_by_constant(bit * word, factor);
-  }
-
-  Word compute_sum() {
-    for (const Term& term : terms_) {
-      Word share;
-      if (term.late_ot) {
-        share = builder_.multiply_word(term.commitment, term.signed_word, count_term_bits(term));
-        builder_.open_choice(*term.late_ot, term.commitment.bit);
-        share = share + builder_.share_product(term.correction, builder_.read_opening(*term.late_ot));
-      } else {
-        share = convert_to_ring(builder_, term.commitment, count_term_bits(term));
-      }
-      sum_ = sum_ + multiply_by_constant(share, term.factor);
-    }
-    return sum_;
-  }
-
- private:
-  struct Term {
-    Commitment commitment;
-    int64_t factor = 1;
-    // Only of a product with a word.
-    std::optional<OtIndex> late_ot;
-    Word signed_word;
-    Correction correction;
-  };
-
-  unsigned count_term_bits(const Term& term) const { return ring_bits_ - count_trailing_zeros(term.factor); }
-
-  OtGateBuilder& builder_;
-  Side early_side_;
-  unsigned ring_bits_;
-  Word sum_;
-  std::vector<Term> terms_;
-};
 
 // Shares modulo 2^ring_bits of a value from `minimum` to minimum + 2^(ring_bits - 1).
 struct NarrowSum {

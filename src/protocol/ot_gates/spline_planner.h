@@ -5,6 +5,9 @@
 
 namespace twinfer::protocol {
 
+// What a spline gate adds to a scan's flights, unless it is long or short.
+inline constexpr unsigned kNominalSplineLevelCount = 5;
+
 // The digits that cost least with this number of levels. Nothing if every candidate exceeds the pads.
 std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, unsigned level_count,
                                                  const CostWeights& weights);
