@@ -20,6 +20,8 @@ constexpr uint64_t kMaxWeighedMbitS = 10'000;
 constexpr uint64_t kMinDealerBitCost = kOnlineBitCost / 12;
 // Throughput keeps a quarter of its weight in a model that misses the latency target.
 constexpr uint64_t kMaxLatencyPerMille = 750;
+// A model far below the target still gives no latency away for a few kilobytes.
+constexpr uint64_t kMinLongLatencyPerMille = 100;
 // Both shares of E, and both lattice messages with their padding.
 constexpr double kOpenedBitCost = 2 + 2.4;
 
@@ -100,15 +102,17 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
   // With a dealer both servers send in each flight, and without one they alternate.
   const uint64_t flight_bits = round_trip_ms * mbit_s * (mode == Mode::kDealer ? 1000 : 500);
   const uint64_t flight_cost = kOnlineBitCost * flight_bits * latency_per_mille / kPerMille;
+  const uint64_t long_flight_cost =
+      kOnlineBitCost * flight_bits * std::max(latency_per_mille, kMinLongLatencyPerMille) / kPerMille;
 
-  // A critical gate pays for each flight. Another is long only if its paths then stay within the critical one.
+  // A critical gate pays for each flight. Another is long for free if its paths then stay within the critical one.
   std::vector<bool> has_slack;
   for (const PathLengths& path : paths) {
     has_slack.push_back(path.remaining != flight_count - path.preceding);
   }
   for (const PathLengths& path : measure_paths(program, has_slack)) {
-    allows_long_gates_.push_back(!has_slack[allows_long_gates_.size()] ||
-                                 path.preceding + path.remaining.value_or(0) <= flight_count);
+    long_flight_costs_.push_back(path.preceding + path.remaining.value_or(0) <= flight_count ? std::optional(0)
+                                                                                             : std::nullopt);
   }
 
   // A flight is saved only if every critical gate at its depth saves it, so those share its cost.
@@ -128,14 +132,18 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
     }
     for (const size_t index : node_indexes) {
       flight_costs_[index] = flight_cost / block_count * count_node_blocks(index);
+      long_flight_costs_[index] = long_flight_cost / block_count * count_node_blocks(index);
     }
   }
 }
 
 CostWeights CostModel::get_weights(model::TensorIndex node_index, size_t element_count) const {
   CostWeights weights = weights_;
-  weights.flight = flight_costs_[node_index] / (count_blocks(element_count) * ring::kBlockElementCount);
-  weights.allows_long_gates = allows_long_gates_[node_index];
+  const size_t padded_count = count_blocks(element_count) * ring::kBlockElementCount;
+  weights.flight = flight_costs_[node_index] / padded_count;
+  if (const std::optional<uint64_t> cost = long_flight_costs_[node_index]) {
+    weights.long_flight = *cost / padded_count;
+  }
   return weights;
 }
 
@@ -143,9 +151,10 @@ CostWeights adapt_to_ot_gates(const CostWeights& weights, Mode mode) {
   if (mode == Mode::kPair) {
     return weights;
   }
-  return {.ot = 0,
-          .flight = weights.flight / 2 * kOnlineBitCost / (kOnlineBitCost + weights.dealer_bit),
-          .allows_long_gates = weights.allows_long_gates};
+  const auto scale_price = [&](uint64_t price) {
+    return price == kProhibitiveCost ? price : price / 2 * kOnlineBitCost / (kOnlineBitCost + weights.dealer_bit);
+  };
+  return {.ot = 0, .flight = scale_price(weights.flight), .long_flight = scale_price(weights.long_flight)};
 }
 
 const WidthCosts& get_width_costs() {

@@ -20,8 +20,8 @@ class CostModel {
 
  private:
   CostWeights weights_;
-  std::vector<uint64_t> flight_costs_;   // Each node's part of the cost of one flight; 0 beside the critical path.
-  std::vector<bool> allows_long_gates_;  // By node.
+  std::vector<uint64_t> flight_costs_;  // Each node's part of the cost of one flight; 0 beside the critical path.
+  std::vector<std::optional<uint64_t>> long_flight_costs_;  // Likewise. Empty if the node has too little slack.
 };
 
 // The weights of `mode` for an OtGate. A dealer's OT costs only a dealer bit for each correction, and the two sides

@@ -9,7 +9,8 @@
 namespace twinfer::protocol {
 namespace {
 
-constexpr LinkProfile kNoDelay{.round_trip_ms = 0};
+// No gate is short, and none below 80,000 elements is long.
+constexpr LinkProfile kNoTarget{.latency_target_ms = UINT32_MAX};
 // Every flight that a gate can save is worth its bits.
 constexpr LinkProfile kLongestDelay{UINT32_MAX, UINT32_MAX, 0};
 constexpr LinkProfile kSlowest{30, 0, 0};
@@ -35,20 +36,41 @@ model::Program create_branches(uint32_t channel_count, const std::vector<size_t>
   return program;
 }
 
-size_t count_saved_flights(const model::Program& program, const LinkProfile& link = {}) {
-  return compute_cost(program, Mode::kPair, kNoDelay).flight_count -
-         compute_cost(program, Mode::kPair, link).flight_count;
+// Against gates of three flights. Negative with long gates.
+int64_t count_saved_flights(const model::Program& program, const LinkProfile& link = {}) {
+  const int64_t gate_count = std::ssize(program.nodes) - 2;
+  const int64_t other_flight_count = compute_cost(create_branches(8, {1}), Mode::kPair, kNoTarget).flight_count - 3;
+  return other_flight_count + 3 * gate_count - compute_cost(program, Mode::kPair, link).flight_count;
 }
 
 TEST(CostModelTest, ShortGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarget) {
-  EXPECT_EQ(count_saved_flights(create_branches(8, {27})), 27U);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27})), 27);
   const model::Program large = create_branches(100, {27});
-  EXPECT_EQ(count_saved_flights(large), 0U);
-  EXPECT_EQ(count_saved_flights(large, {.round_trip_ms = 100}), 27U);
-  EXPECT_EQ(count_saved_flights(large, {.bandwidth_mbit_s = 10'000}), 27U);
-  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 27U);
-  EXPECT_EQ(count_saved_flights(create_branches(100, {60})), 60U);
-  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.bandwidth_mbit_s = 100}), 0U);
+  EXPECT_EQ(count_saved_flights(large), 0);
+  EXPECT_EQ(count_saved_flights(large, {.round_trip_ms = 100}), 27);
+  EXPECT_EQ(count_saved_flights(large, {.bandwidth_mbit_s = 10'000}), 27);
+  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 27);
+  EXPECT_EQ(count_saved_flights(create_branches(100, {60})), 60);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.bandwidth_mbit_s = 100}), 0);
+}
+
+TEST(CostModelTest, LongGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarget) {
+  const model::Program large = create_branches(400, {27});
+  EXPECT_EQ(count_saved_flights(large), -54);
+  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 0);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), kNoTarget), 0);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.round_trip_ms = 0}), -54);
+}
+
+// A long gate has five flights, so 16 of them fit beside 27 others.
+TEST(CostModelTest, LongGatesBesideTheCriticalPathAddNoFlight) {
+  const Cost single = compute_cost(create_branches(8, {27}), Mode::kPair, kNoTarget);
+  const auto count_bytes_per_gate = [&](size_t gate_count) {
+    const Cost cost = compute_cost(create_branches(8, {27, gate_count}), Mode::kPair, kNoTarget);
+    EXPECT_EQ(cost.flight_count, single.flight_count);
+    return (cost.peer_bytes - single.peer_bytes) / gate_count;
+  };
+  EXPECT_LT(count_bytes_per_gate(16), count_bytes_per_gate(17));
 }
 
 TEST(CostModelTest, ParallelGatesShareTheCostOfAFlight) {

@@ -1,6 +1,7 @@
 // What the choice of a gate minimizes. cost_model.h derives the weights from the link and the program.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "protocol/material.h"
@@ -15,6 +16,7 @@ inline constexpr uint64_t kOnlineBitCost = 120;
 inline constexpr unsigned kMaxStoredBits = kMaxChunkBytes / kMaxPieceBlockCount / ring::kBlockBytesPerBit;
 
 inline constexpr uint64_t kLongGateFlightCount = 2;
+inline constexpr uint64_t kProhibitiveCost = uint64_t{1} << 50;
 
 // What a gate of either mode uses, per element.
 struct GateUsage {
@@ -29,12 +31,17 @@ struct CostWeights {
   uint64_t ot = kOnlineBitCost;
   uint64_t dealer_bit = kOnlineBitCost / 3;
   uint64_t flight = 0;  // One element's part.
-  // Whether a gate may take up to kLongGateFlightCount more flights than its operation's nominal ones.
-  bool allows_long_gates = false;
+  // The price of each flight beyond an operation's nominal ones, of which a long gate has up to kLongGateFlightCount.
+  uint64_t long_flight = kProhibitiveCost;
 
   uint64_t weigh_usage(const GateUsage& usage) const {
     return kOnlineBitCost * usage.online_bits + ot * usage.ot_count + dealer_bit * usage.dealer_bits +
            flight * usage.flight_count;
+  }
+  uint64_t weigh_usage(GateUsage usage, uint64_t nominal_flight_count) const {
+    const uint64_t long_flight_count = usage.flight_count - std::min(usage.flight_count, nominal_flight_count);
+    usage.flight_count -= long_flight_count;
+    return weigh_usage(usage) + long_flight * long_flight_count;
   }
   // For a part of a gate that cannot save a flight by itself.
   CostWeights ignore_flights() const { return {ot, dealer_bit}; }

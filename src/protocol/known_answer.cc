@@ -54,6 +54,9 @@ model::Program create_program() {
     last = add_node(model::Requantize{std::min(32U, index + activation_bits + headroom_bits), index, activation_bits},
                     {last}, small);
   }
+  const model::Spline spline{20, 5, 3, {3, -40, 7, 0}, {-2, 9, 21, 1}, 8, 200, true, true, true};
+  last = add_node(model::WeightedSum{{1, 1}}, {add_node(spline, {last}, small), add_node(spline, {average}, small)},
+                  small);
   const model::Gather reversal{{{5, model::Gather::kZeroOffset, 3, 2}, {8, 0}}};
   last = add_node(model::Product{}, {last, add_node(reversal, {average}, {1, 1, 8})}, small);
   last = add_node(model::Product{},

@@ -329,7 +329,7 @@ size_t count_critical_convolutions(const Plan& plan) {
 TEST_P(PlanModeTest, EachResidualBlockAddsEightFlightsAndTwoConvolutionsToTheCriticalPath) {
   const auto create_residual_plan = [](const std::vector<uint32_t>& strides) {
     return *create_plan(model::testing::build_residual_model(1, 32, 8, strides).manifest.program, GetParam(), SIZE_MAX,
-                        {.round_trip_ms = 0});
+                        {.latency_target_ms = UINT32_MAX});
   };
   const std::shared_ptr<const Plan> shallow = create_residual_plan({1, 2});
   const std::shared_ptr<const Plan> deep = create_residual_plan({1, 1, 2, 1, 2, 1, 2, 1});

@@ -9,7 +9,7 @@
 #include "protocol/gates/adder_gates.h"
 #include "protocol/gates/requantize_gate.h"
 #include "protocol/ot_gates/catalog.h"
-#include "protocol/ot_gates/descriptions.h"
+#include "protocol/ot_gates/digit_planner.h"
 #include "protocol/range_sum.h"
 #include "protocol/tensor_store.h"
 #include "protocol/testing/gate_exactness.h"
@@ -137,6 +137,30 @@ TEST_F(RangeBitGateTest, OtGatesAreExactForEveryPairOfSharesAtSmallWidths) {
   }
 }
 
+// Each size of a group meets digits that fill it and digits that do not.
+TEST_F(RangeBitGateTest, LongGatesAreExactForEveryPairOfSharesAtSmallWidths) {
+  const OtRequantizeDigits all_digits[] = {{{1}, {1}, {2}},    {{1, 1}, {2}, {2}},    {{1}, {3}, {1, 1}},
+                                           {{1}, {1, 2}, {2}}, {{1}, {1, 1, 1}, {2}}, {{2}, {1}, {3}}};
+  for (unsigned case_index = 0; const OtRequantizeDigits& digits : all_digits) {
+    for (size_t group_size = 1; group_size <= kMaxLongGroupSize; ++group_size) {
+      for (const RangeCheck check : kRangeChecks) {
+        const GuardBit guard_bit = ++case_index % 2 == 0 ? GuardBit::kAbsent : GuardBit::kPresent;
+        const CarryLevels levels = case_index % 5 < 3 ? CarryLevels::kTwoHalved : CarryLevels::kTwo;
+        const unsigned shift = count_bits(digits.low) - count_guard_bits(guard_bit);
+        const unsigned bits = count_bits(digits.middle);
+        const RequantizeWidths widths{shift + bits + count_bits(digits.high) + 1, shift, bits, 1 + case_index % 7,
+                                      check};
+        const auto describe = [&](OtGateBuilder& builder) {
+          return describe_long_requantize(builder, digits, levels, group_size, widths.output_bits, guard_bit, check);
+        };
+        const auto gate = build_ot_gate(describe, 1 + count_guard_bits(guard_bit));
+        ASSERT_NO_FATAL_FAILURE(expect_exact_for_all_shares(*gate, widths));
+        EXPECT_EQ(gate->get_cost().bits_per_flight.size(), widths.output_bits > bits + 1 ? 6 : 5);
+      }
+    }
+  }
+}
+
 TEST_F(RangeBitGateTest, AllGatesAreExactAtTheLimitsOfEachShiftAndActivationWidth) {
   for (unsigned shift = 0; shift <= 28; ++shift) {
     for (unsigned activation_bits = 1; shift + activation_bits + 3 <= 32; ++activation_bits) {
@@ -156,6 +180,8 @@ TEST_F(RangeBitGateTest, AllGatesAreExactAtTheLimitsOfEachShiftAndActivationWidt
       const bool fits_short_gate =
           shift <= 16 && activation_bits <= 15 && widths.input_bits <= shift + activation_bits + 8;
       EXPECT_LE(gate->get_cost().bits_per_flight.size(), is_short && fits_short_gate ? 3 : 4);
+      expect_exact_shares(*create_ot_requantize_gate(widths, GuardBit::kPresent, kLongGates), widths, inputs,
+                          generate_words(inputs.size(), generator_));
     }
   }
 }

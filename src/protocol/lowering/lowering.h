@@ -41,7 +41,7 @@ struct WidthContext {
 struct NominalFlights {
   uint64_t in_gates = 0;
   uint64_t in_openings = 0;
-  bool has_long_form = false;  // See CostWeights::allows_long_gates.
+  bool has_long_form = false;  // See CostWeights::long_flight.
 };
 
 template <typename Operation>

@@ -7,6 +7,9 @@
 namespace twinfer::protocol {
 namespace {
 
+// A gate's first flight travels with the previous step's last.
+constexpr uint64_t kNominalFlightCount = 4;
+
 // The first form is the default. A narrow gate keeps to pads of one word, which cost the least time.
 std::shared_ptr<const OtGate> build_cheapest_form(const CostWeights& weights, size_t input_count,
                                                   const GateRings& rings, std::span<const OtGateDescription> forms) {
@@ -15,7 +18,7 @@ std::shared_ptr<const OtGate> build_cheapest_form(const CostWeights& weights, si
     const OtGateCost cost = count_ot_gate_cost(forms[index], input_count);
     if (cost.max_pad_bits <= (rings.is_wide() ? kMaxPadBits : kPadWordBits) &&
         std::ranges::max(cost.stored_bits) <= kMaxStoredBits) {
-      best = std::min(best, {weights.weigh_usage(cost.get_usage()), index});
+      best = std::min(best, {weights.weigh_usage(cost.get_usage(), kNominalFlightCount), index});
     }
   }
   return build_ot_gate(forms[best.second], input_count, rings);
@@ -45,7 +48,7 @@ std::shared_ptr<const OtGate> create_ot_requantize_gate(const RequantizeWidths& 
     return describe_requantize(builder, choose_requantize_digits(widths, guard_bit, levels, weights), levels,
                                widths.output_bits, guard_bit, widths.range_check);
   });
-  const bool has_long_forms = weights.allows_long_gates && count_guard_bits(guard_bit) + widths.shift > 0;
+  const bool has_long_forms = weights.long_flight < kProhibitiveCost && count_guard_bits(guard_bit) + widths.shift > 0;
   for (size_t group_size = 1; has_long_forms && group_size <= kMaxLongGroupSize; ++group_size) {
     for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo}) {
       forms.emplace_back([&, group_size, levels](OtGateBuilder& builder) {

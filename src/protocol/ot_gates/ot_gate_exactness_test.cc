@@ -252,6 +252,8 @@ TEST(OtGateCostTest, GatesHaveTheDocumentedCosts) {
   constexpr RequantizeWidths kChecked{28, 12, 10, 28, RangeCheck::kUpper};
   expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent), {30, 128, 75, 20}, 54, {355, 449});
   expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent, kFewestFlights), {41, 277, 35}, 41, {490, 640});
+  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent, kLongGates), {31, 92, 29, 35, 14, 17}, 55,
+              {237, 307});
   expect_cost(create_ot_reduce_gate(8, 24, kFewestFlights), {8, 40, 15}, 9, {77, 94});
   expect_cost(create_ot_truncate_gate({8, 24, 27}), {8, 19, 9, 29}, 14, {68, 99});
   expect_cost(create_ot_truncate_gate({10, 15}), {10, 23, 13, 14}, 17, {66, 80});

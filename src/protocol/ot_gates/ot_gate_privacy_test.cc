@@ -69,7 +69,9 @@ TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
       create_ot_widening_rectify_gate(12, 28, kFewestFlights),
       create_ot_requantize_gate({38, 20, 12, 38, RangeCheck::kUpper}, GuardBit::kPresent),
       create_ot_truncate_gate({20, 16, 56}, GuardBit::kPresent),
-      create_ot_bit_product_gate(38)};
+      create_ot_bit_product_gate(38),
+      create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent, kLongGates),
+      create_ot_requantize_gate({38, 16, 17, 38, RangeCheck::kBoth}, GuardBit::kPresent, kLongGates)};
   for (size_t index = 0; index < std::size(gates); ++index) {
     const ViewCheck check(*gates[index], GetParam());
     EXPECT_TRUE(check.has_own_masks_for_all_seeds()) << "gate " << index;
@@ -94,6 +96,9 @@ TEST_P(OtGatePrivacyTest, ViewsOfSmallGatesAreExactlyUniform) {
       create_ot_requantize_gate({4, 0, 1, 2}, GuardBit::kPresent, kFewestFlights),
       create_ot_truncate_gate({2, 2, 4}, GuardBit::kPresent),
       create_ot_reduce_gate(3, 6, kFewestFlights),
+      build_ot_gate([](OtGateBuilder& builder) {
+        return describe_long_requantize(builder, {{1}, {1}, {2}}, CarryLevels::kTwo, 2, 1);
+      }),
       build_ot_gate([](OtGateBuilder& builder) {  // Two equal words and a bit on one OT.
         const Commitment commitment = builder.commit_bit(builder.start_level(), extract_plane(builder.get_input(), 0));
         const Word first = builder.multiply_word(commitment, builder.get_input(), 5);

@@ -76,38 +76,32 @@ std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, uns
   return best == entry->second.end() ? std::nullopt : std::optional(best->digits);
 }
 
-// Three levels of carries, the most blocks and the extension fit every spline.
+// The blocks, the extension and the carries have independent bits, so each is chosen with the best of the others. Three
+// levels of carries, the most blocks and the extension fit every spline.
 SplineForm choose_spline_form(const SplineGateDescription& description, const CostWeights& weights) {
   SplineForm best{choose_window_digits(description.get_fields(), kMaxWindowLevelCount, weights).value()};
-  std::pair<bool, uint64_t> best_rank{true, UINT64_MAX};
-  const auto try_form = [&](const SplineForm& form, bool limits_levels) {
+  uint64_t best_cost = UINT64_MAX;
+  const auto try_form = [&](const SplineForm& form) {
     const OtGateCost cost =
         count_ot_gate_cost([&](OtGateBuilder& builder) { return description.describe_gate(builder, form); },
                            description.get_input_count());
-    const std::pair rank(limits_levels && cost.bits_per_flight.size() > kNominalSplineLevelCount + 1,
-                         weights.weigh_usage(cost.get_usage()));
-    if (is_feasible(cost) && rank < best_rank) {
+    const uint64_t weighted_cost = weights.weigh_usage(cost.get_usage(), kNominalSplineLevelCount + 1);
+    if (is_feasible(cost) && weighted_cost < best_cost) {
       best = form;
-      best_rank = rank;
+      best_cost = weighted_cost;
     }
   };
-  // The costs of the blocks, the extension and the carries are independent.
   for (unsigned block_bits = 0; block_bits <= kMaxBlockBits && block_bits < description.get_index_bits();
        ++block_bits) {
-    try_form({best.digits, block_bits}, false);
+    try_form({best.digits, block_bits});
   }
-  try_form({best.digits, best.block_bits, false}, false);
-  const SplineForm table_form = best;
-  best_rank = {true, UINT64_MAX};
-  for (unsigned level_count = 1; level_count <= kMaxWindowLevelCount; ++level_count) {
+  for (unsigned level_count = kMaxWindowLevelCount - 1; level_count > 0; --level_count) {
     if (const std::optional<WindowDigits> digits =
             choose_window_digits(description.get_fields(), level_count, weights)) {
-      try_form({*digits, table_form.block_bits, table_form.has_extension}, !weights.allows_long_gates);
-      if (!weights.allows_long_gates && table_form.block_bits > 0) {
-        try_form({*digits, 0, table_form.has_extension}, true);
-      }
+      try_form({*digits, best.block_bits});
     }
   }
+  try_form({best.digits, best.block_bits, false});
   return best;
 }
 
