@@ -130,13 +130,14 @@ ByRole<BundleHalf> time_pair_bundle(const Plan& plan, const DealerWeightMask& ma
   constexpr std::string_view kGroup = "No dealer, filling a bundle";
   {
     BundleDraft draft(plan.pair_bundle, kRole0);
-    const RingArray words = RingArray::create_zeroed(ring::kBlockElementCount);
+    const RingArray words = RingArray::create_zeroed(kMaxPadWordCount * ring::kBlockElementCount);
     for (const Role receiver_role : kRoles) {
       for (const ring::Range tile : list_tiles(plan.pair_bundle->count_ot_blocks(receiver_role), 1024)) {
         times.time_task(kGroup, "store pads", [&] {
           for (size_t index = tile.begin; index < tile.end; ++index) {
-            receiver_role == kRole0 ? draft.store_receiver_pads(index, OtBlockWords(words), OtBlockWords(words))
-                                    : draft.store_sender_pads(index, OtBlockWords(words), OtBlockWords(words));
+            receiver_role == kRole0
+                ? draft.store_receiver_pads(index, std::span(words).first<ring::kBlockElementCount>(), words)
+                : draft.store_sender_pads(index, words, words);
           }
         });
       }

@@ -1,5 +1,7 @@
 #include "protocol/gates/circuit.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -25,34 +27,55 @@ bool is_narrow_word(const Instruction& instruction) {
   return instruction.opcode == Opcode::kExtractBits && instruction.bit_count > 0;
 }
 
+struct NodeKey {
+  Instruction instruction;
+  Operands operands;
+
+  bool operator==(const NodeKey&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const NodeKey& key) {  // NOLINT(readability-identifier-naming)
+    for (const Operand& operand : key.operands) {
+      hash = Hash::combine(std::move(hash), uint64_t{operand.node_index} << 16 | operand.plane_index);
+    }
+    return Hash::combine(std::move(hash), key.instruction.opcode, key.instruction.port_offset,
+                         key.instruction.argument);
+  }
+};
+
 // First-fit allocation of consecutive planes.
 class PlaneAllocator {
  public:
   uint16_t allocate_planes(size_t plane_count) {
     size_t begin = 0;
-    for (const auto& [used_begin, used_count] : used_ranges_) {
-      if (used_begin - begin >= plane_count) {
-        break;
-      }
-      begin = used_begin + used_count;
+    auto next = used_ranges_.begin();
+    for (; next != used_ranges_.end() && next->begin - begin < plane_count; ++next) {
+      begin = next->end;
     }
-    used_ranges_[begin] = plane_count;
+    used_ranges_.insert(next, {static_cast<uint16_t>(begin), static_cast<uint16_t>(begin + plane_count)});
     peak_plane_count_ = std::max(peak_plane_count_, begin + plane_count);
     TWINFER_CHECK(peak_plane_count_ <= UINT16_MAX);
     return begin;
   }
-  void release_planes(size_t begin) { used_ranges_.erase(begin); }
+  void release_planes(size_t begin) {
+    used_ranges_.erase(std::ranges::lower_bound(used_ranges_, begin, {}, &PlaneRange::begin));
+  }
   size_t get_peak_plane_count() const { return peak_plane_count_; }
 
  private:
-  std::map<size_t, size_t> used_ranges_;
+  struct PlaneRange {
+    uint16_t begin = 0;
+    uint16_t end = 0;
+  };
+
+  std::vector<PlaneRange> used_ranges_;  // In ascending order.
   size_t peak_plane_count_ = 0;
 };
 
 class Compiler {
  public:
   Compiler(const std::vector<Circuit::Node>& nodes, size_t round_count)
-      : nodes_(nodes), values_(nodes.size(), Value{.use_counts = std::vector<size_t>(round_count)}) {
+      : nodes_(nodes), values_(nodes.size(), Value{.use_counts = UseCounts(round_count)}) {
     for (size_t node_index = nodes.size(); node_index-- > 0;) {
       if (is_live(node_index)) {
         for (const Operand& operand : nodes[node_index].operands) {
@@ -78,8 +101,10 @@ class Compiler {
   size_t get_state_plane_count() const { return state_.get_peak_plane_count(); }
 
  private:
+  using UseCounts = absl::InlinedVector<uint32_t, 10>;
+
   struct Value {
-    std::vector<size_t> use_counts;  // The remaining uses in each round.
+    UseCounts use_counts;  // The remaining uses in each round.
     std::optional<uint16_t> scratch_offset;
     uint16_t state_offset = 0;
   };
@@ -219,14 +244,20 @@ Word extract_across_halves(Word word, unsigned offset, unsigned bit_count) {
 
 }  // namespace
 
-Operand Circuit::record_instruction(const Instruction& instruction, std::vector<Operand> operands) {
+struct Circuit::NodeIndexes : absl::flat_hash_map<NodeKey, uint32_t> {};
+
+Circuit::Circuit(CircuitKind kind) : kind_(kind), node_indexes_(std::make_unique<NodeIndexes>()) {}
+
+Circuit::~Circuit() = default;
+
+Operand Circuit::record_instruction(const Instruction& instruction, Operands operands) {
   if (kind_ == CircuitKind::kUnrecorded) {
     return {unrecorded_node_count_++};
   }
   Node node{instruction, operands, round_index_};
   // A port's contents change between the rounds, so equal accesses are distinct nodes.
   if (!is_sink(instruction) && (is_reloadable(node) || !operands.empty())) {
-    const auto [entry, is_new] = node_indexes_.try_emplace({instruction, std::move(operands)}, nodes_.size());
+    const auto [entry, is_new] = node_indexes_->try_emplace(NodeKey{instruction, std::move(operands)}, nodes_.size());
     if (!is_new) {
       return {entry->second};
     }
@@ -235,7 +266,7 @@ Operand Circuit::record_instruction(const Instruction& instruction, std::vector<
   return {static_cast<uint32_t>(nodes_.size() - 1)};
 }
 
-std::vector<Bit> Circuit::record_bits(const Instruction& instruction, std::vector<Operand> operands) {
+std::vector<Bit> Circuit::record_bits(const Instruction& instruction, Operands operands) {
   const Operand first = record_instruction(instruction, std::move(operands));
   std::vector<Bit> bits;
   bits.reserve(instruction.plane_count);
@@ -245,7 +276,7 @@ std::vector<Bit> Circuit::record_bits(const Instruction& instruction, std::vecto
   return bits;
 }
 
-Word Circuit::record_word(Instruction instruction, std::vector<Operand> operands) {
+Word Circuit::record_word(Instruction instruction, Operands operands) {
   instruction.plane_count = kPlanesPerWord;
   return {this, record_instruction(instruction, std::move(operands))};
 }

@@ -3,8 +3,10 @@
 // A value belongs to the round in which it is recorded, so an early extract_bits() makes the state smaller.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <compare>
-#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,6 +24,8 @@ struct Operand {
 
   auto operator<=>(const Operand&) const = default;
 };
+
+using Operands = absl::InlinedVector<Operand, 4>;
 
 // One bit per element. The operands of an operation must belong to the same circuit.
 struct Bit {
@@ -59,20 +63,21 @@ class Circuit {
  public:
   struct Node {
     Instruction instruction;  // Without registers.
-    std::vector<Operand> operands;
+    Operands operands;
     size_t round_index = 0;
   };
 
-  explicit Circuit(CircuitKind kind = CircuitKind::kNarrow) : kind_(kind) {}
+  explicit Circuit(CircuitKind kind = CircuitKind::kNarrow);
+  ~Circuit();
   Circuit(const Circuit&) = delete;
   Circuit& operator=(const Circuit&) = delete;
 
   unsigned get_word_bits() const { return kind_ == CircuitKind::kNarrow ? 32 : 64; }
 
-  Operand record_instruction(const Instruction& instruction, std::vector<Operand> operands = {});
+  Operand record_instruction(const Instruction& instruction, Operands operands = {});
   // Returns the instruction's `plane_count` planes.
-  std::vector<Bit> record_bits(const Instruction& instruction, std::vector<Operand> operands = {});
-  Word record_word(Instruction instruction, std::vector<Operand> operands = {});
+  std::vector<Bit> record_bits(const Instruction& instruction, Operands operands = {});
+  Word record_word(Instruction instruction, Operands operands = {});
 
   Bit get_constant_bit(bool value);
   Word get_constant_word(uint16_t value);
@@ -87,7 +92,8 @@ class Circuit {
   CircuitKind kind_;
   uint32_t unrecorded_node_count_ = 0;
   std::vector<Node> nodes_;
-  std::map<std::pair<Instruction, std::vector<Operand>>, uint32_t> node_indexes_;
+  struct NodeIndexes;
+  std::unique_ptr<NodeIndexes> node_indexes_;
   std::array<std::optional<Operand>, 2> constant_bits_;
   size_t round_index_ = 0;
 };

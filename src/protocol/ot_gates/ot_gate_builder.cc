@@ -27,10 +27,12 @@ Value select_value(OtGateBuilder& builder, std::span<const OtIndex> selectors, s
   return values[0];
 }
 
+using NodeList = absl::InlinedVector<uint32_t, 4>;
+
 // Kahn's algorithm.
-bool is_acyclic(const std::vector<std::vector<uint32_t>>& successors) {
+bool is_acyclic(const std::vector<NodeList>& successors) {
   std::vector<size_t> predecessor_counts(successors.size());
-  for (const std::vector<uint32_t>& nodes : successors) {
+  for (const NodeList& nodes : successors) {
     for (const uint32_t node : nodes) {
       ++predecessor_counts[node];
     }
@@ -297,7 +299,7 @@ Status OtGateBuilder::check_masks() const {
                       kMaxPadBits);
   }
   const std::vector<Circuit::Node>& nodes = circuit_.get_nodes();
-  std::vector<std::vector<uint32_t>> dependencies(nodes.size());
+  std::vector<NodeList> dependencies(nodes.size());
   for (size_t index = 0; index < nodes.size(); ++index) {
     for (const Operand& operand : nodes[index].operands) {
       dependencies[index].push_back(operand.node_index);
