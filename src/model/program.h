@@ -137,8 +137,18 @@ struct Product {
   Kind kind = Kind::kBroadcast;
 };
 
+// With d = x - threshold: max(d, 0) + offset, or min(d, 0) + offset if the flip bit is 1. Each |d| is below
+// 2^value_bits.
+struct Threshold {
+  // The biases have one row for each, with one value per channel.
+  enum Row : uint8_t { kThresholds, kFlipBits, kOffsets, kRowCount };
+  static constexpr uint32_t kMaxValueBits = 29;
+
+  uint32_t value_bits = 0;
+};
+
 using Operation = std::variant<Input, Convolution, WeightedSum, Constant, Concatenation, SumPool, MaxPool, Requantize,
-                               Spline, Gather, Product>;
+                               Spline, Gather, Product, Threshold>;
 
 struct Node {
   std::string name;
