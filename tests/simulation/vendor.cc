@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "model/testing/test_models.h"
+#include "model/weight_norms.h"
 #include "server/model_admission.h"
 #include "server/testing/pair_harness.h"
 
@@ -13,7 +14,7 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(700);
 
-model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
+model::CompiledModel build_network(ModelKind kind, uint64_t seed) {
   if (kind == ModelKind::kScaledResNet) {
     return model::testing::build_residual_model(seed, 80, 8, {1, 1, 2, 1, 2, 1, 2, 1});
   }
@@ -24,6 +25,15 @@ model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
     return model::testing::build_residual_model(seed, 12, 2);
   }
   return kind == ModelKind::kTiny ? model::testing::build_tiny_model(seed) : model::testing::build_random_model(seed);
+}
+
+// Half of the random models have no declared norms, like those of earlier releases.
+model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
+  model::CompiledModel model = build_network(kind, seed);
+  if (kind != ModelKind::kRandom || seed % 2 == 0) {
+    model::declare_weight_norms(model.manifest.program, model.parameters);
+  }
+  return model;
 }
 
 }  // namespace
@@ -39,20 +49,21 @@ Vendor::Vendor(Environment& environment, const Scenario& scenario, const config:
 // Servers must refuse a version that does not fit beside the first one.
 bool Vendor::exceeds_memory_limit(const model::CompiledModel& model) const {
   const pipeline::Options options = server::get_pipeline_options(server_config_);
-  model_store::ServedModels models;
+  const supply::GenerationParameters parameters = server::testing::get_test_generation_parameters();
+  model_store::StoredModels models;
   const std::array<model::ModelShare, 2> shares = *model::share_model(model, Seed{});
   std::vector stored_shares{&shares.front()};
   if (has_version()) {
     stored_shares.insert(stored_shares.begin(), &versions_.front().shares.front());
   }
   for (const model::ModelShare* share : stored_shares) {
-    models.push_back(*model_store::create_served_model(*model::parse_share(model::serialize_share(*share)),
-                                                       server::get_mode(server_config_.node.cluster),
-                                                       {options, SIZE_MAX, server_config_.node.cluster.link}));
+    const auto served = *model_store::create_served_model(*model::parse_share(model::serialize_share(*share)),
+                                                          server::get_mode(server_config_.node.cluster),
+                                                          {options, SIZE_MAX, server_config_.node.cluster.link});
+    models.push_back(model_store::create_stored_model(
+        served, server::create_supply_measurement(options, parameters, scenario_.worker_thread_count)));
   }
-  return !server::create_model_check(server_config_, options, server::testing::get_test_generation_parameters(),
-                                     scenario_.worker_thread_count)(models)
-              .is_ok();
+  return !server::create_model_check(server_config_, options, parameters)(models).is_ok();
 }
 
 const Version& Vendor::add_version(std::list<Version>& versions, const model::CompiledModel& compiled) {

@@ -4,14 +4,22 @@
 
 namespace twinfer::server {
 
-void load_session_model(const SessionContext& session, std::shared_ptr<const model_store::ServedModel> served,
+void load_session_model(const SessionContext& session, ModelVersionId version_id,
                         Callback<void(Result<SessionModel>)> on_loaded) {
-  const ServerContext& server = session.server;
-  auto create_model = [served = std::move(served), options = server.pipeline_options,
-                       parameters = session.generation_parameters, worker_count = session.get_common_worker_count()] {
-    return supply::create_supplied_model(served, options, parameters, worker_count);
+  // The session may end before the weights arrive.
+  auto on_weights = [&server = session.server, parameters = session.generation_parameters,
+                     worker_count = session.get_common_worker_count(), on_loaded = std::move(on_loaded)](
+                        Result<std::shared_ptr<const model_store::ServedModel>> served) mutable {
+    if (!served.is_ok()) {
+      on_loaded(served.get_error());
+      return;
+    }
+    auto create_model = [served = *std::move(served), options = server.pipeline_options, parameters, worker_count] {
+      return supply::create_supplied_model(served, options, parameters, worker_count);
+    };
+    run_in_background(server.workers, 0, server.loop, std::move(create_model), std::move(on_loaded));
   };
-  run_in_background(server.workers, 0, server.loop, std::move(create_model), std::move(on_loaded));
+  session.server.model_store.get_shares().load_weights(version_id, std::move(on_weights));
 }
 
 Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMaskId id, SessionModel model) {
@@ -30,14 +38,24 @@ Duration get_mask_pacing_duration(const supply::SuppliedModel& model) {
 Status open_weight_mask(const SessionContext& session, const WeightMask& mask, Task on_opened, Task on_prepared) {
   session.server.metrics.weight_masks.Increment();
   const Duration pacing_duration = get_mask_pacing_duration(*mask.model);
-  TWINFER_RETURN_IF_ERROR(session.source.prepare_weight_mask(mask, pacing_duration, std::move(on_prepared)));
-  auto on_exchanged = [check_opening =
-                           session.weight_verifier.prepare_opening_check(mask.id, mask.model->served->version->id),
-                       on_opened = std::move(on_opened)]() mutable {
-    check_opening();
-    on_opened();
+  // The opening and the preparation both read the shares, so their check follows the later one.
+  struct PendingCheck {
+    Task run;
+    size_t reader_count = 2;
   };
-  return session.engine.open_weight_mask(mask.id, std::move(on_exchanged),
+  const auto check = std::make_shared<PendingCheck>(
+      PendingCheck{session.weight_verifier.prepare_opening_check(mask.id, mask.model->served->version->id)});
+  const auto check_before = [&](Task on_done) -> Task {
+    return [check, on_done = std::move(on_done)]() mutable {
+      if (--check->reader_count == 0) {
+        std::exchange(check->run, nullptr)();
+      }
+      on_done();
+    };
+  };
+  TWINFER_RETURN_IF_ERROR(
+      session.source.prepare_weight_mask(mask, pacing_duration, check_before(std::move(on_prepared))));
+  return session.engine.open_weight_mask(mask.id, check_before(std::move(on_opened)),
                                          session.server.loop.get_time() + pacing_duration);
 }
 
