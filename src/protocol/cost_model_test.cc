@@ -131,5 +131,21 @@ TEST_P(ExtremeLinkTest, WidestLegalGatesHaveAPlanWithinTheMemoryBound) {
   }
 }
 
+TEST_P(ExtremeLinkTest, WideGatesHaveAPlanWithinTheMemoryBound) {
+  const auto [mode, link] = GetParam();
+  const ring::Shape shape{8, 8, 1};
+  for (const uint32_t input_bits : {33U, 44U, model::kMaxWideRingBits}) {
+    for (const auto& [shift, activation_bits] : {std::pair{1U, 1U}, {14U, 16U}, {1U, 29U}, {input_bits - 4, 1U}}) {
+      const model::Requantize requantize{input_bits, shift, activation_bits, -1};
+      const model::Program program{
+          {{"input", model::Input{}, {}, shape}, {"first", requantize, {0}, shape}, {"second", requantize, {1}, shape}},
+          {{2, 32}},
+          model::Conversion::kTable,
+          64};
+      EXPECT_LE((*create_plan(program, mode, SIZE_MAX, link))->memory_bytes, bound_plan_memory(program).total_bytes);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::protocol

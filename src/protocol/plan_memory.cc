@@ -17,7 +17,8 @@ constexpr size_t kChunkBytes = 384;                // Its sizes, and the dealer'
 }  // namespace
 
 PlanMemoryBound bound_plan_memory(const model::Program& program) {
-  const size_t gate_bytes_per_bit = kGateBytesPerBit * (program.conversion == model::Conversion::kAdder ? 2 : 1);
+  const size_t gate_bytes_per_bit =
+      kGateBytesPerBit * (program.conversion == model::Conversion::kAdder || program.word_bits > 32 ? 2 : 1);
   std::vector<ExpressionSize> values;
   size_t expression_bytes = 0;
   size_t stage_bytes = 0;
@@ -26,8 +27,7 @@ PlanMemoryBound bound_plan_memory(const model::Program& program) {
     NodeSize size = visit_lowering(node, [&](const auto& lowering, const auto& operation) {
       return lowering.bound_size(operation, {program, index, values});
     });
-    // A wide gate may store twice as much.
-    size.chunk_count *= program.word_bits / 32;
+    size.chunk_count *= program.word_bits > 32 ? kMaxPieceBlockCount : 1;  // A chunk may hold a single block.
     const size_t name_bytes = 2 * node.name.size();
     stage_bytes += size.table_bytes + kMaxLocalStageCount * (1 + node.inputs.size()) * (kStageBytes + name_bytes) +
                    size.gate_count *

@@ -15,10 +15,10 @@ class SplineLowering final : public OperationLowering<model::Spline> {
     return {.in_gates = kNominalSplineLevelCount, .has_long_form = true};
   }
 
-  // A chunk may hold a single block.
+  // A chunk may hold a single block, for which bound_plan_memory() already allows with 64-bit words.
   NodeSize bound_size(const model::Spline& spline, const SizeContext& context) const override {
     return {.gate_count = 1,
-            .chunk_count = count_blocks(context.get_node().shape.get_element_count()),
+            .chunk_count = bound_chunk_count(context) * (context.program.word_bits > 32 ? 1 : kMaxPieceBlockCount),
             .other_bytes = 2 * spline.intercepts.size() * sizeof(int32_t),
             .table_bytes = bound_spline_gate_bytes(spline)};
   }

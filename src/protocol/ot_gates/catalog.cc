@@ -10,14 +10,15 @@ namespace {
 // A gate's first flight travels with the previous step's last.
 constexpr uint64_t kNominalFlightCount = 4;
 
-// The first form is the default. A narrow gate keeps to pads of one word, which cost the least time.
+// The first form is the default. A narrow gate keeps to pads of one word and to whole pieces, which cost the least
+// time.
 std::shared_ptr<const OtGate> build_cheapest_form(const CostWeights& weights, size_t input_count,
                                                   const GateRings& rings, std::span<const OtGateDescription> forms) {
   std::pair<uint64_t, size_t> best{UINT64_MAX, 0};
   for (size_t index = 0; index < forms.size(); ++index) {
     const OtGateCost cost = count_ot_gate_cost(forms[index], input_count);
-    if (cost.max_pad_bits <= (rings.is_wide() ? kMaxPadBits : kPadWordBits) &&
-        std::ranges::max(cost.stored_bits) <= kMaxStoredBits) {
+    if (rings.is_wide() ? cost.is_feasible()
+                        : cost.max_pad_bits <= kPadWordBits && std::ranges::max(cost.stored_bits) <= kMaxStoredBits) {
       best = std::min(best, {weights.weigh_usage(cost.get_usage(), kNominalFlightCount), index});
     }
   }

@@ -50,6 +50,10 @@ uint64_t OtSlot::compute_checksum(bool is_receiver, Bytes planes) const {
   return checksum;
 }
 
+bool OtGateCost::is_feasible() const {
+  return max_pad_bits <= kMaxPadBits && std::ranges::max(stored_bits) * kPlaneBytes <= kMaxChunkBytes;
+}
+
 unsigned OtGateCost::count_message_bits() const { return std::reduce(bits_per_flight.begin(), bits_per_flight.end()); }
 
 OtGate::OtGate(BySide<OtGateProgram> programs) : programs_(std::move(programs)) {

@@ -93,6 +93,8 @@ struct OtGateCost {
   BySide<unsigned> stored_bits{};         // Pads and choice bits.
   unsigned max_pad_bits = 0;              // Of one OT. Each word of a pad but the last counts fully.
 
+  // Whether the hash gives each pad, and one block of pads fits a chunk.
+  bool is_feasible() const;
   unsigned count_message_bits() const;
   unsigned count_ots() const { return ot_counts[0] + ot_counts[1]; }
   GateUsage get_usage() const {

@@ -15,11 +15,6 @@ constexpr unsigned kMaxWindowDigitBits = 7;
 constexpr unsigned kMaxHalvedWidth = 3;
 constexpr unsigned kMaxBlockBits = 4;
 
-// One block of pads fits a chunk.
-bool is_feasible(const OtGateCost& cost) {
-  return cost.max_pad_bits <= kMaxPadBits && std::ranges::max(cost.stored_bits) * kPlaneBytes <= kMaxChunkBytes;
-}
-
 std::vector<WindowDigits> list_window_digits(const WindowFields& fields, unsigned level_count) {
   if (level_count == 1) {
     return {{.level_count = 1}};
@@ -53,7 +48,7 @@ std::vector<WindowCandidate> measure_window_digits(const WindowFields& fields, u
                               false);
       return builder.get_input();
     });
-    if (is_feasible(cost)) {
+    if (cost.is_feasible()) {
       candidates.push_back({digits, cost.get_usage()});
     }
   }
@@ -86,7 +81,7 @@ SplineForm choose_spline_form(const SplineGateDescription& description, const Co
         count_ot_gate_cost([&](OtGateBuilder& builder) { return description.describe_gate(builder, form); },
                            description.get_input_count());
     const uint64_t weighted_cost = weights.weigh_usage(cost.get_usage(), kNominalSplineLevelCount + 1);
-    if (is_feasible(cost) && weighted_cost < best_cost) {
+    if (cost.is_feasible() && weighted_cost < best_cost) {
       best = form;
       best_cost = weighted_cost;
     }
