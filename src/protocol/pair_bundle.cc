@@ -102,6 +102,9 @@ struct BundleDraft::State {
     for (const ProductRecord& product : layout->products) {
       missing_block_count += product.share.block_count;
     }
+    for (const MatrixRecord& matrix : layout->matrices) {
+      missing_block_count += matrix.masks[kLeftMask].block_count + matrix.masks[kRightMask].block_count + matrix.product.share.block_count;
+    }
   }
 
   void add_ot_ranges(const PadRecord& record, ChunkStore& store) {
@@ -151,7 +154,7 @@ struct BundleDraft::State {
   void store_product(uint32_t weight_layer, size_t first_element_index, std::span<const Word> share,
                      std::span<const uint32_t> guard_bits) {
     TWINFER_CHECK(share.size() == guard_bits.size());
-    const ProductRecord& product = layout->products[weight_layer];
+    const ProductRecord& product = layout->get_product(weight_layer);
     TWINFER_CHECK(!product.sum_layer);
     pack_values(share, product.ring_bits, chunks, product.share, get_block_index(first_element_index), checksum);
     if (product.guard_bits) {
@@ -254,6 +257,12 @@ void BundleDraft::store_wide_product(uint32_t weight_layer, size_t first_element
   state_->store_product(weight_layer, first_element_index, share, guard_bits);
 }
 
+void BundleDraft::store_matrix_mask(size_t matrix_index, TriplePart part, size_t first_element_index, std::span<const uint64_t> mask) {
+  const MatrixRecord& matrix = get_layout().matrices[matrix_index];
+  pack_values(mask, matrix.layout.ring_bits, state_->chunks, matrix.masks[part], get_block_index(first_element_index), state_->checksum);
+  state_->missing_block_count -= count_blocks(mask.size());
+}
+
 void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::Range blocks, Bytes received,
                                   MutableBytes message) {
   TWINFER_CHECK(state_->has_checked_pads);
@@ -289,7 +298,7 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
     if (!tile.output.empty()) {
       state_->checksum.subtract_values(tile.pads);
       guard_chunks.consume_piece(record.ots.pads, piece);
-      state_->add_to_product(get_layout().products[record.weight_layer], record.first_block_index + piece.begin,
+      state_->add_to_product(get_layout().get_product(record.weight_layer), record.first_block_index + piece.begin,
                              tile.output);
       state_->guarded_block_count -= piece.get_size();
     }

@@ -20,6 +20,7 @@
 #include "base/buffer.h"
 #include "protocol/material.h"
 #include "protocol/ot_gates/ot_gate.h"
+#include "protocol/triples/matrix_layout.h"
 #include "protocol/triples/triple_exchange.h"
 #include "ring/shape.h"
 
@@ -70,7 +71,17 @@ struct ProductRecord {
   std::optional<Material> guard_bits;  // Only if a gate takes them.
 };
 
-// The triple of one Product.
+// The triple of one matrix Product. Its C has the form of a convolution's, and guard bits.
+struct MatrixRecord {
+  MatrixLayout layout;
+  std::array<Material, 2> masks;  // By TriplePart.
+  ProductRecord product;
+};
+
+// In place of a weight layer, this plus an index of PairBundleLayout::matrices selects that record's product.
+inline constexpr uint32_t kFirstMatrixIndex = model::kMaxNodeCount;
+
+// The triple of any other Product.
 struct TripleRecord {
   std::shared_ptr<const TripleExchange> exchange;
   unsigned ring_bits = 0;
@@ -83,11 +94,15 @@ struct PairBundleLayout {
   std::vector<OpeningRecord> openings;
   std::vector<ProductRecord> products;  // Indexed by weight layer.
   std::vector<PadRecord> gates;
+  std::vector<MatrixRecord> matrices;
   std::vector<TripleRecord> triples;
   std::vector<GuardRecord> guards;  // In the order of the weight layers and their blocks.
   ByRole<std::vector<size_t>> chunk_byte_counts;
   ByRole<std::vector<size_t>> guard_chunk_byte_counts;
 
+  const ProductRecord& get_product(uint32_t weight_layer) const {
+    return weight_layer < kFirstMatrixIndex ? products[weight_layer] : matrices[weight_layer - kFirstMatrixIndex].product;
+  }
   // The number of OT blocks whose receiver has `receiver_role`, including those of `guards` and `triples`.
   size_t count_ot_blocks(Role receiver_role) const;
 };
@@ -123,6 +138,8 @@ class BundleDraft {
   void store_wide_mask(size_t opening_index, size_t first_element_index, std::span<const uint64_t> mask);
   void store_wide_product(uint32_t weight_layer, size_t first_element_index, std::span<const uint64_t> share,
                           std::span<const uint32_t> guard_bits);
+
+  void store_matrix_mask(size_t matrix_index, TriplePart part, size_t first_element_index, std::span<const uint64_t> mask);
 
   // One round of a guard record's gate, on `blocks` of that record. Requires that every block is stored. A party's
   // last round adds its share of m_0 m_1 to C_i, and wipes the OTs. Aborts if a round runs twice.

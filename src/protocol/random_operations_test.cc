@@ -23,9 +23,7 @@ TEST_P(RandomOperationsTest, ProductsAreExactInNarrowAndWideRings) {
     if (seed % 2 == 1) {
       model = model::testing::widen_rings(std::move(model), 38, seed);
     }
-    if (GetParam() == Mode::kDealer || create_plan(model.manifest.program, Mode::kPair).is_ok()) {
       testing::expect_exact_result(model, GetParam(), seed);
-    }
   }
 }
 

@@ -34,11 +34,13 @@ Result<std::shared_ptr<const GenerationPlan>> create_generation_plan(const proto
   const lattice::TripleScheme& scheme = *generation.triples->get_scheme();
   cost.mask_memory_bytes += scheme.mask_schedule.bound_memory() + scheme.bundle_schedule.bound_memory() +
                             4 * generation.pads->description.tasks.size() * sizeof(pipeline::JobTask);
+  cost.mask_memory_bytes += generation.triples->get_matrices().bound_schedule_bytes();
   for (const std::vector<size_t>& byte_counts : generation.layout->guard_chunk_byte_counts) {
     cost.order_memory_bytes = std::max(cost.order_memory_bytes, std::reduce(byte_counts.begin(), byte_counts.end()));
   }
   cost.order_memory_bytes +=
       generation.triples->get_cost().bundle_memory_bytes + generation.pads->get_working_bytes(worker_count);
+  cost.order_memory_bytes += generation.triples->get_matrices().bound_working_bytes();
   for (const pipeline::JobDescription* job :
        {&generation.pads->description, &generation.triples->get_triple_description(), &guard_bits}) {
     cost.bundle_transfer_bytes += get_mean_message_bytes(*job);

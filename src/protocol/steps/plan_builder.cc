@@ -201,9 +201,22 @@ ProductRecord PlanBuilder::add_product_sum(std::span<const model::TensorIndex> n
 }
 
 Material PlanBuilder::add_product_share() {
-  const auto layer_index = static_cast<uint32_t>(pair_bundle_.products.size() - 1);
-  ProductRecord& product = pair_bundle_.products.back();
-  allocate_share(product);
+  allocate_share(pair_bundle_.products.back());
+  add_guards(static_cast<uint32_t>(pair_bundle_.products.size() - 1));
+  return pair_bundle_.products.back().share;
+}
+
+MatrixRecord PlanBuilder::add_matrix(const MatrixLayout& layout) {
+  const auto add_part = [&](TriplePart part) { return add_material(layout.get_block_count(part), get_packed_bytes_per_block(layout.ring_bits)); };
+  pair_bundle_.matrices.push_back({layout, {add_part(kLeftMask), add_part(kRightMask)},
+                                   {.shape = layout.convolution, .ring_bits = layout.ring_bits, .share = add_part(kProductShare)}});
+  transcript_.add_integers({layout.convolution.output.width});
+  add_guards(kFirstMatrixIndex + static_cast<uint32_t>(pair_bundle_.matrices.size() - 1));
+  return pair_bundle_.matrices.back();
+}
+
+void PlanBuilder::add_guards(uint32_t layer_index) {
+  const ProductRecord& product = pair_bundle_.get_product(layer_index);
   const size_t block_count = product.share.block_count;
 
   // Each role sends the long message for half of the blocks.
@@ -218,7 +231,6 @@ Material PlanBuilder::add_product_share() {
       pair_bundle_.guards.push_back(std::move(guard));
     }
   }
-  return product.share;
 }
 
 TripleRecord PlanBuilder::add_triple(std::shared_ptr<const TripleExchange> exchange, unsigned ring_bits) {
@@ -350,6 +362,7 @@ std::shared_ptr<const Plan> PlanBuilder::finish_plan(size_t expression_bytes) &&
   compute_buffer_lifetimes();
   compute_digest();
   if (get_mode() == Mode::kPair) {
+    std::ranges::stable_sort(pair_bundle_.guards, {}, &GuardRecord::weight_layer);
     pair_bundle_.chunk_byte_counts = plan_->chunk_byte_counts;
     plan_->pair_bundle = std::make_shared<const PairBundleLayout>(std::move(pair_bundle_));
   }

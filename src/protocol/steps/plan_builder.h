@@ -61,6 +61,7 @@ class PlanBuilder {
   Material add_product_share();
   // The sum of the products of these Convolution nodes, which are in ascending order and have one shape and ring.
   ProductRecord add_product_sum(std::span<const model::TensorIndex> node_indexes);
+  MatrixRecord add_matrix(const MatrixLayout& layout);
   TripleRecord add_triple(std::shared_ptr<const TripleExchange> exchange, unsigned ring_bits);
 
   Tensor add_input();
@@ -71,6 +72,7 @@ class PlanBuilder {
  private:
   Material add_material(size_t block_count, ByRole<size_t> bytes_per_block);
   void allocate_share(ProductRecord& product);
+  void add_guards(uint32_t layer_index);
   // The record has no material yet.
   PadRecord count_ots(std::shared_ptr<const OtGate> gate, Role first_role, size_t block_count);
   void compute_costs();

@@ -63,6 +63,12 @@ OpenedFactor open_factor(PlanBuilder& builder, const Expression& expression, con
   return {share, mask, create_block_tensor(share.shape, output, receive_stage)};
 }
 
+Tensor store_sum(PlanBuilder& builder, const Tensor& first, const Tensor& second) {
+  Expression sum = create_expression(first);
+  add_expression(sum, create_expression(second), 1);
+  return store_expression(builder, sum);
+}
+
 ring::Range get_output_elements(const model::ProductShape& shape, ring::Range blocks) {
   return {get_block_elements(blocks).begin, std::min(get_block_elements(blocks).end, shape.output.get_element_count())};
 }
@@ -70,9 +76,7 @@ ring::Range get_output_elements(const model::ProductShape& shape, ring::Range bl
 template <ring::RingWord Word>
 Tensor multiply_factors(PlanBuilder& builder, const model::ProductShape& shape, const OpenedFactor& left,
                         const OpenedFactor& right) {
-  Expression sum = create_expression(left.share);
-  add_expression(sum, create_expression(left.received), 1);
-  const Tensor left_sum = store_expression(builder, sum);
+  const Tensor left_sum = store_sum(builder, left.share, left.received);
   // Each unit of these two stages follows the same unit of the factor's other tensors.
   const auto create_dependency = [&](const Tensor& tensor, auto* bound_elements) {
     return Dependency{*tensor.producer, [=](ring::Range blocks) {
@@ -113,6 +117,9 @@ Expression apply_product(PlanBuilder& builder, const model::ProductShape& shape,
     opened.reserve(factors.size());
     for (size_t index = 0; index < factors.size(); ++index) {
       opened.push_back(open_factor<Word>(builder, factors[index], triple.masks[index], ring_bits));
+    }
+    if (triple.lacks_own_products) {
+      opened[1].received = store_sum(builder, opened[1].received, opened[1].mask);
     }
     return multiply_factors<Word>(builder, shape, opened.front(), opened.back());
   });

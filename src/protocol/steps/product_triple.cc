@@ -62,12 +62,10 @@ ProductTriple deal_triple(PlanBuilder& builder, const model::ProductShape& shape
 }
 
 template <ring::RingWord Word>
-Tensor load_triple_part(PlanBuilder& builder, const TripleRecord& record, TriplePart part, const ring::Shape& shape) {
-  return add_source_stage<Word>(builder, part == kProductShare ? "load C" : "load mask", shape,
-                                [material = record.parts[part], ring_bits = record.ring_bits](
-                                    PartyState& state, ring::Range piece, std::span<Word> words) {
-                                  take_words(state, material, piece, ring_bits, words);
-                                });
+Tensor load_material(PlanBuilder& builder, const Material& material, unsigned ring_bits, const ring::Shape& shape) {
+  return add_source_stage<Word>(builder, "load triple", shape, [=](PartyState& state, ring::Range piece, std::span<Word> words) {
+    take_words(state, material, piece, ring_bits, words);
+  });
 }
 
 // The exchange gives a share of each square. One block of sums takes one block of squares per channel.
@@ -89,7 +87,7 @@ ProductTriple load_square_triple(PlanBuilder& builder, const model::ProductShape
       }
     });
   };
-  return {{load_triple_part<Word>(builder, record, kLeftMask, shape.left)},
+  return {{load_material<Word>(builder, record.parts[kLeftMask], ring_bits, shape.left)},
           add_source_stage<Word>(builder, "load C", shape.output, sum_squares)};
 }
 
@@ -124,11 +122,23 @@ ProductTriple load_scalar_triple(PlanBuilder& builder, const model::ProductShape
       ring_bits);
   const std::optional<model::Gather> order = find_vector_order(shape);
   const auto load_vectors = [&](TriplePart part) {
-    const Tensor vectors = load_triple_part<Word>(builder, record, part, shape.left);
+    const Tensor vectors = load_material<Word>(builder, record.parts[part], ring_bits, shape.left);
     return order ? apply_gather(builder, *order, vectors, shape.left) : vectors;
   };
-  return {{load_vectors(kLeftMask), load_triple_part<Word>(builder, record, kRightMask, shape.right)},
+  return {{load_vectors(kLeftMask), load_material<Word>(builder, record.parts[kRightMask], ring_bits, shape.right)},
           load_vectors(kProductShare)};
+}
+
+template <ring::RingWord Word>
+ProductTriple load_matrix_triple(PlanBuilder& builder, const model::ProductShape& shape, unsigned ring_bits) {
+  const MatrixRecord record = builder.add_matrix(MatrixLayout(shape, ring_bits));
+  const auto load_part = [&](TriplePart part, const Material& material, const ring::Shape& tensor_shape) {
+    const ring::Shape stored_shape{static_cast<uint32_t>(material.block_count), 1, ring::kBlockElementCount};
+    return apply_gather(builder, record.layout.get_tensor_order(part), load_material<Word>(builder, material, ring_bits, stored_shape), tensor_shape);
+  };
+  return {.masks = {load_part(kLeftMask, record.masks[kLeftMask], shape.left), load_part(kRightMask, record.masks[kRightMask], shape.right)},
+          .share = load_part(kProductShare, record.product.share, shape.output),
+          .lacks_own_products = true};
 }
 
 }  // namespace
@@ -138,7 +148,9 @@ ProductTriple add_product_triple(PlanBuilder& builder, const model::ProductShape
     if (builder.get_mode() == Mode::kDealer) {
       return deal_triple<Word>(builder, shape);
     }
-    TWINFER_CHECK(shape.kind != Kind::kMatrix);
+    if (shape.kind == Kind::kMatrix) {
+ return load_matrix_triple<Word>(builder, shape, ring_bits);
+}
     return shape.kind == Kind::kSumOfSquares ? load_square_triple<Word>(builder, shape, ring_bits)
                                              : load_scalar_triple<Word>(builder, shape, ring_bits);
   });

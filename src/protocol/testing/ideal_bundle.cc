@@ -4,6 +4,7 @@
 
 #include "protocol/tensor_store.h"
 #include "protocol/triples/triple_draft.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::protocol::testing {
 namespace {
@@ -60,6 +61,40 @@ std::vector<SecretArray<Word>> store_masks(ByRole<BundleDraft*> drafts, Role lea
   return differences;
 }
 
+// Returns shares with random guard bits.
+template <ring::RingWord Word>
+std::pair<ByRole<SecretArray<Word>>, ByRole<RingArray>> share_product(std::span<const Word> product, WordSource& source) {
+  ByRole<SecretArray<Word>> shares{source.generate_words<Word>(product.size()), SecretArray<Word>(product.size())};
+  ByRole<RingArray> guard_bits{source.generate_words(product.size()), source.generate_words(product.size())};
+  for (size_t index = 0; index < product.size(); ++index) {
+    shares[1][index] = product[index] - shares[0][index] - (guard_bits[0][index] & guard_bits[1][index] & 1);
+  }
+  return {std::move(shares), std::move(guard_bits)};
+}
+
+void store_ideal_matrix_head(ByRole<BundleDraft*> drafts, uint32_t matrix_index, size_t head_index, WordSource& source) {
+  const MatrixLayout& layout = drafts[0]->get_layout().matrices[matrix_index].layout;
+  const auto get_head_size = [&](TriplePart part) { return layout.get_head_block_count(part) * ring::kBlockElementCount; };
+  std::array<ring::WideRingArray, 2> differences;
+  for (const TriplePart part : {kLeftMask, kRightMask}) {
+    ByRole<ring::WideRingArray> masks;
+    for (const Role role : kRoles) {
+      masks[role] = source.generate_words<uint64_t>(get_head_size(part));
+      drafts[role]->store_matrix_mask(matrix_index, part, head_index * get_head_size(part), masks[role]);
+    }
+    differences[part] = std::move(masks[1 - part]);
+    ring::multiply_add(masks[part], UINT64_MAX, differences[part]);
+  }
+  const ring::ConvolutionShape& shape = layout.convolution;
+  auto product = ring::WideRingArray::create_zeroed(get_head_size(kProductShare));
+  ring::BasicConvolution<uint64_t>(shape, std::span(differences[kRightMask]).first(shape.get_weight_count()), 64)
+      .accumulate_region(differences[kLeftMask], product, {{0, shape.output.height}, {0, shape.output.channel_count}});
+  const auto [shares, guard_bits] = share_product<uint64_t>(product, source);
+  for (const Role role : kRoles) {
+    drafts[role]->store_wide_product(kFirstMatrixIndex + matrix_index, head_index * product.size(), shares[role], guard_bits[role]);
+  }
+}
+
 }  // namespace
 
 void store_ideal_pads(ByRole<BundleDraft*> drafts, RandomSource& random) {
@@ -106,16 +141,10 @@ void store_ideal_triples(ByRole<BundleDraft*> drafts, const DealerWeightMask& we
   const std::vector<SecretArray<Word>> products =
       compute_products(drafts[0]->get_layout(), weight_mask, store_masks<Word>(drafts, leader_role, source));
   for (uint32_t layer_index = 0; layer_index < products.size(); ++layer_index) {
-    const size_t count = products[layer_index].size();
-    if (count == 0) {
+    if (products[layer_index].empty()) {
       continue;
     }
-    ByRole<SecretArray<Word>> shares{source.generate_words<Word>(count), SecretArray<Word>(count)};
-    const ByRole<RingArray> guard_bits{source.generate_words(count), source.generate_words(count)};
-    for (size_t index = 0; index < count; ++index) {
-      shares[1][index] =
-          products[layer_index][index] - shares[0][index] - (guard_bits[0][index] & guard_bits[1][index] & 1);
-    }
+    const auto [shares, guard_bits] = share_product<Word>(products[layer_index], source);
     for (const Role role : kRoles) {
       if constexpr (ring::kWordBits<Word> == 32) {
         drafts[role]->store_product(layer_index, 0, shares[role], guard_bits[role]);
@@ -123,6 +152,12 @@ void store_ideal_triples(ByRole<BundleDraft*> drafts, const DealerWeightMask& we
         drafts[role]->store_wide_product(layer_index, 0, shares[role], guard_bits[role]);
       }
     }
+  }
+  for (uint32_t matrix_index = 0; const MatrixRecord& matrix : drafts[0]->get_layout().matrices) {
+    for (size_t head_index = 0; head_index < matrix.layout.get_head_count(); ++head_index) {
+      store_ideal_matrix_head(drafts, matrix_index, head_index, source);
+    }
+    ++matrix_index;
   }
 }
 

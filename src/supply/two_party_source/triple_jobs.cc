@@ -16,7 +16,7 @@ constexpr std::tuple kProductStores{&protocol::BundleDraft::store_product, &prot
 
 DigestJob::DigestJob(const std::shared_ptr<const TriplePlan>& plan, const lattice::PublicSeed& public_seed,
                      const Seed& own_mask_seed, RandomSource& random, std::shared_ptr<const protocol::PartyModel> model)
-    : weight_prg_(own_mask_seed), model_(std::move(model)), mask_(std::make_shared<DigestedMask>(DigestedMask{plan})) {
+    : weight_prg_(own_mask_seed), model_(std::move(model)), mask_(std::make_shared<DigestedMask>(DigestedMask{plan, public_seed})) {
   lattice::visit_scheme(plan->get_scheme()->layout, [&]<typename Scheme>(Scheme) {
     mask_->party = std::make_unique<lattice::MaskParty<Scheme>>(plan->get_scheme(), public_seed, random);
   });
@@ -46,7 +46,7 @@ void DigestJob::run_party_task(lattice::MaskParty<Scheme>& party, const pipeline
 
 TripleJob::TripleJob(std::shared_ptr<const DigestedMask> mask, protocol::Role role,
                      std::shared_ptr<protocol::BundleDraft> draft, RandomSource& random)
-    : mask_(std::move(mask)), draft_(std::move(draft)) {
+    : mask_(std::move(mask)), draft_(std::move(draft)), matrices_(mask_->plan->get_matrices(), mask_->public_seed, *draft_, random) {
   lattice::visit_scheme(mask_->plan->get_scheme()->layout, [&]<typename Scheme>(Scheme) {
     party_ =
         std::make_unique<lattice::BundleParty<Scheme>>(mask_->get_party<Scheme>(), role == protocol::kRole1, random);
@@ -61,7 +61,9 @@ template <typename Scheme>
 Status TripleJob::run_party_task(lattice::BundleParty<Scheme>& party, const pipeline::JobTask& task, Bytes received,
                                  MutableBytes message) {
   constexpr size_t kStoreIndex = sizeof(typename Scheme::Word) / sizeof(uint64_t);
-  if (is_write_task(task)) {
+  if (MatrixPlan::has_task(task)) {
+    TWINFER_RETURN_IF_ERROR(matrices_.run_task(task, received, message));
+  } else if (is_write_task(task)) {
     party.run_write_task(task.unit_index, std::bind_front(get<kStoreIndex>(kMaskStores), draft_.get()), message);
   } else {
     party.reader.run_task(task.unit_index, received, std::bind_front(get<kStoreIndex>(kProductStores), draft_.get()));

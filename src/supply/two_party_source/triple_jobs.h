@@ -24,6 +24,7 @@ using AnyScheme = std::variant<std::unique_ptr<Party<lattice::UniformWeights<uin
 // What the bundles of one weight mask need. Its destruction wipes Cost::mask_memory_bytes.
 struct DigestedMask {
   std::shared_ptr<const TriplePlan> plan;
+  lattice::PublicSeed public_seed;
   AnyScheme<lattice::MaskParty> party;
 
   template <typename Scheme>
@@ -74,6 +75,7 @@ class TripleJob final : public pipeline::Job {
   std::shared_ptr<const DigestedMask> mask_;
   std::shared_ptr<protocol::BundleDraft> draft_;
   AnyScheme<lattice::BundleParty> party_;
+  MatrixTriples matrices_;
   std::atomic<size_t> finished_task_count_ = 0;
 };
 

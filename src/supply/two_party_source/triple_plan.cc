@@ -6,15 +6,8 @@ namespace {
 // `stage_names` is indexed by lattice::TaskKind.
 pipeline::JobDescription describe_schedule(const lattice::Schedule& schedule, std::vector<std::string> stage_names) {
   pipeline::JobDescription description{std::move(stage_names)};
-  for (const lattice::Task& task : schedule.tasks) {
-    const auto index = static_cast<pipeline::JobTaskIndex>(description.tasks.size());
-    const bool is_read = task.kind == lattice::TaskKind::kRead;
-    const size_t byte_count = is_read ? 0 : task.message_byte_count;
-    description.add_task({.stage_index = static_cast<uint32_t>(task.kind),
-                          .unit_index = index,
-                          .dependencies = task.dependencies,
-                          .message_bytes = {byte_count, byte_count},
-                          .received_task = is_read ? std::optional(index - 1) : std::nullopt});
+  for (uint32_t index = 0; index < schedule.tasks.size(); ++index) {
+    description.add_task(describe_lattice_task(schedule, index, 0));
   }
   return description;
 }
@@ -40,16 +33,19 @@ Result<std::shared_ptr<const TriplePlan>> TriplePlan::create(const protocol::Pla
     }
   }
   auto scheme = lattice::create_triple_scheme(parameters, std::move(layers), openings, max_schedule_bytes);
-  if (!scheme.is_ok()) {
-    return add_context(scheme.get_error(), "a pair cannot generate this model's triples without a dealer");
+  auto matrices = MatrixPlan::create(layout, parameters, max_schedule_bytes);
+  if (!scheme.is_ok() || !matrices.is_ok()) {
+    return add_context(scheme.is_ok() ? matrices.get_error() : scheme.get_error(), "a pair cannot generate this model's triples without a dealer");
   }
-  return std::make_shared<const TriplePlan>(*std::move(scheme));
+  return std::make_shared<const TriplePlan>(*std::move(scheme), *std::move(matrices));
 }
 
-TriplePlan::TriplePlan(std::shared_ptr<const lattice::TripleScheme> scheme)
-    : scheme_(std::move(scheme)),
+TriplePlan::TriplePlan(std::shared_ptr<const lattice::TripleScheme> scheme, MatrixPlan matrices)
+    : scheme_(std::move(scheme)), matrices_(std::move(matrices)),
       digest_description_(describe_schedule(scheme_->mask_schedule, {"write digests", "read digests"})),
       triple_description_(
-          describe_schedule(scheme_->bundle_schedule, {"write fractions", "read fractions", "multiply fractions"})) {}
+          describe_schedule(scheme_->bundle_schedule, {"write fractions", "read fractions", "multiply fractions"})) {
+ matrices_.append_tasks(triple_description_);
+}
 
 }  // namespace twinfer::supply
