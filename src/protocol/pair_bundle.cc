@@ -103,7 +103,8 @@ struct BundleDraft::State {
       missing_block_count += product.share.block_count;
     }
     for (const MatrixRecord& matrix : layout->matrices) {
-      missing_block_count += matrix.masks[kLeftMask].block_count + matrix.masks[kRightMask].block_count + matrix.product.share.block_count;
+      missing_block_count +=
+          matrix.masks[kLeftMask].block_count + matrix.masks[kRightMask].block_count + matrix.product.share.block_count;
     }
   }
 
@@ -257,9 +258,11 @@ void BundleDraft::store_wide_product(uint32_t weight_layer, size_t first_element
   state_->store_product(weight_layer, first_element_index, share, guard_bits);
 }
 
-void BundleDraft::store_matrix_mask(size_t matrix_index, TriplePart part, size_t first_element_index, std::span<const uint64_t> mask) {
+void BundleDraft::store_matrix_mask(size_t matrix_index, TriplePart part, size_t first_element_index,
+                                    std::span<const uint64_t> mask) {
   const MatrixRecord& matrix = get_layout().matrices[matrix_index];
-  pack_values(mask, matrix.layout.ring_bits, state_->chunks, matrix.masks[part], get_block_index(first_element_index), state_->checksum);
+  pack_values(mask, matrix.layout.ring_bits, state_->chunks, matrix.masks[part], get_block_index(first_element_index),
+              state_->checksum);
   state_->missing_block_count -= count_blocks(mask.size());
 }
 

@@ -101,7 +101,8 @@ struct PairBundleLayout {
   ByRole<std::vector<size_t>> guard_chunk_byte_counts;
 
   const ProductRecord& get_product(uint32_t weight_layer) const {
-    return weight_layer < kFirstMatrixIndex ? products[weight_layer] : matrices[weight_layer - kFirstMatrixIndex].product;
+    return weight_layer < kFirstMatrixIndex ? products[weight_layer]
+                                            : matrices[weight_layer - kFirstMatrixIndex].product;
   }
   // The number of OT blocks whose receiver has `receiver_role`, including those of `guards` and `triples`.
   size_t count_ot_blocks(Role receiver_role) const;
@@ -139,7 +140,8 @@ class BundleDraft {
   void store_wide_product(uint32_t weight_layer, size_t first_element_index, std::span<const uint64_t> share,
                           std::span<const uint32_t> guard_bits);
 
-  void store_matrix_mask(size_t matrix_index, TriplePart part, size_t first_element_index, std::span<const uint64_t> mask);
+  void store_matrix_mask(size_t matrix_index, TriplePart part, size_t first_element_index,
+                         std::span<const uint64_t> mask);
 
   // One round of a guard record's gate, on `blocks` of that record. Requires that every block is stored. A party's
   // last round adds its share of m_0 m_1 to C_i, and wipes the OTs. Aborts if a round runs twice.

@@ -35,14 +35,25 @@ std::shared_ptr<const Plan> lower_program(model::Program source, const ProgramAn
   return std::move(builder).finish_plan(expression_bytes);
 }
 
-Status check_operations(const model::Program& program, Mode mode) {
+Status check_operations(const model::Program& program) {
   for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
     const model::Operation& operation = program.nodes[index].operation;
-    const auto* product = std::get_if<model::Product>(&operation);
-    if (std::holds_alternative<model::Spline>(operation) ||
-        (product != nullptr && product->kind == model::Product::Kind::kMatrix && mode == Mode::kPair)) {
+    if (std::holds_alternative<model::Spline>(operation)) {
       return make_error(ErrorCode::kInvalidArgument, "the servers have no protocol for {}",
                         model::describe_node(program, index));
+    }
+  }
+  return {};
+}
+
+Status check_matrix_rings(const model::Program& program, const ProgramAnalysis& analysis) {
+  for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
+    const auto* product = std::get_if<model::Product>(&program.nodes[index].operation);
+    if (const unsigned ring_bits = analysis.widths[index].ring_bits;
+        product != nullptr && product->kind == model::Product::Kind::kMatrix && ring_bits > kMaxMatrixRingBits) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} needs a ring of {} bits, above the limit of {} without a dealer",
+                        model::describe_node(program, index), ring_bits, kMaxMatrixRingBits);
     }
   }
   return {};
@@ -59,13 +70,16 @@ std::vector<unsigned> derive_ring_bits(const model::Program& program) {
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode, size_t max_memory_bytes,
                                                 const LinkProfile& link) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
-  TWINFER_RETURN_IF_ERROR(check_operations(program, mode));
+  TWINFER_RETURN_IF_ERROR(check_operations(program));
   const ProgramAnalysis analysis = analyze_program(program);
   // A client's shares have 32 bits, and the extension to a wider ring needs a spare one.
   if (select_word_bits(analysis) > 32 &&
       model::count_level_bits(std::get<model::Input>(program.nodes[0].operation)) > 31) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the input has more than 2^31 values, which rings of more than 32 bits do not allow");
+  }
+  if (mode == Mode::kPair) {
+    TWINFER_RETURN_IF_ERROR(check_matrix_rings(program, analysis));
   }
   const PlanMemoryBound bound = bound_plan_memory(program);
   TWINFER_RETURN_IF_ERROR(check_plan_memory(bound.total_bytes, max_memory_bytes));

@@ -1,6 +1,7 @@
 // Random graphs with the operations that ReLU networks lack.
 #include <gtest/gtest.h>
 
+#include "base/testing/error_matcher.h"
 #include "model/testing/test_models.h"
 #include "model/testing/wide_models.h"
 #include "protocol/testing/lazy_evaluation.h"
@@ -23,12 +24,19 @@ TEST_P(RandomOperationsTest, ProductsAreExactInNarrowAndWideRings) {
     if (seed % 2 == 1) {
       model = model::testing::widen_rings(std::move(model), 38, seed);
     }
-      testing::expect_exact_result(model, GetParam(), seed);
+    testing::expect_exact_result(model, GetParam(), seed);
   }
 }
 
 TEST_P(RandomOperationsTest, ProductsOfSeveralChunksAreExact) {
-  testing::expect_exact_result(model::testing::build_product_model(1, 72), GetParam(), 1);
+  testing::expect_exact_result(model::testing::build_product_model(1, 48), GetParam(), 1);
+}
+
+TEST(MatrixProductTest, RingAboveTheLatticeLimitNeedsADealer) {
+  const model::CompiledModel model = model::testing::widen_rings(model::testing::build_product_model(1), 39, 1);
+  testing::expect_exact_result(model, Mode::kDealer, 1);
+  EXPECT_THAT(create_plan(model.manifest.program, Mode::kPair),
+              IsError(ErrorCode::kInvalidArgument, "needs a ring of 39 bits, above the limit of 38"));
 }
 
 INSTANTIATE_TEST_SUITE_P(BothModes, RandomOperationsTest, ::testing::Values(Mode::kDealer, Mode::kPair));

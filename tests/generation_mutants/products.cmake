@@ -22,3 +22,9 @@ add_test_mutant(one_mask_for_all_products pipeline FactorsLeaveOnlyUnderFreshMas
                 "builder.allocate_gate_index()" "UINT32_MAX")
 add_test_mutant(unmasked_factor_padding pipeline FactorsLeaveOnlyUnderFreshMasks protocol/steps/product_step.cc
                 "padding_count > 0" "false")
+
+# The same for a matrix triple, which also has secrets of its own.
+set(matrix_triples supply/two_party_source/matrix_triples.cc)
+add_test_mutant(reused_matrix_secrets supply EachHeadOfEachBundleHasFresh ${matrix_triples} " random_(random.generate_seed())" " random_(Seed{})")
+add_test_mutant(reused_matrix_mask supply EachHeadOfEachBundleHasFresh ${matrix_triples} "prg_(random.generate_seed())" "prg_(Seed{})")
+add_test_mutant(one_mask_for_all_heads supply EachHeadOfEachBundleHasFresh ${matrix_triples} "{static_cast<uint32_t>(head_index), 0}" "{}")

@@ -76,7 +76,8 @@ TEST(ShortSecrecyTest, AShortDigestHasItsWeightsSecretAndErrors) {
   std::array<SeededRandom, 2> randoms{SeededRandom(1), SeededRandom(1)};
   ShortLocalParty party(scheme, {}, randoms[0]);
   const Sampler sampler(randoms[1]);
-  const auto digests = parse_digests(*scheme, scheme->mask_schedule, party.write_digests(create_weight_source(weights)));
+  const auto digests =
+      parse_digests(*scheme, scheme->mask_schedule, party.write_digests(create_weight_source(weights)));
   const std::array polynomials{expand_polynomial(kDegree, 0, 0), expand_polynomial(kDegree, 1, 0)};
   size_t changed_count = 0;
   for (size_t channel = 0; channel < kChannelCount; ++channel) {

@@ -253,9 +253,11 @@ CompiledModel build_product_model(uint64_t seed, uint32_t image_size) {
   tensor =
       builder.add_weighted_sum({tensor, builder.add_gather(tensor, transposition, builder.get_shape(tensor))}, {1, 3});
   // Each row is a head that attends to its own pixels.
-  Gather keys = make_gather(builder.get_shape(tensor), list_indexes(image_size), list_indexes(image_size), list_indexes(kChannelCount));
+  Gather keys = make_gather(builder.get_shape(tensor), list_indexes(image_size), list_indexes(image_size),
+                            list_indexes(kChannelCount));
   std::swap(keys.axes[1], keys.axes[2]);
-  const TensorIndex weights = requantize(builder.add_product(Product::Kind::kMatrix, {tensor, builder.add_gather(tensor, keys, {image_size, kChannelCount, image_size})}));
+  const TensorIndex weights = requantize(builder.add_product(
+      Product::Kind::kMatrix, {tensor, builder.add_gather(tensor, keys, {image_size, kChannelCount, image_size})}));
   tensor = requantize(builder.add_product(Product::Kind::kMatrix, {weights, tensor}));
   tensor = builder.add_fully_connected(sum_pixels(tensor), 3);
   return set_clips(std::move(builder).build_model("products", {tensor}), true);

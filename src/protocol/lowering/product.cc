@@ -14,11 +14,13 @@ class ProductLowering final : public OperationLowering<model::Product> {
 
   NodeSize bound_size(const model::Product& /*product*/, const SizeContext& context) const override {
     const model::ProductShape shape = model::get_product_shape(context.program, context.node_index);
-    const size_t offset_count = size_t{shape.left.height} + shape.left.width + shape.left.channel_count + shape.right.channel_count;
+    const size_t offset_count =
+        size_t{shape.left.height} + shape.left.width + shape.left.channel_count + shape.right.channel_count;
     // The slots and stages count as gates. The OTs take up to a chunk per block, or one per 32 scalars.
     return {.value = {2, 0},
             .gate_count = 2,
-            .chunk_count = count_blocks(shape.left.get_element_count()) + shape.right.get_element_count() / 32 + bound_chunk_count(context) + shape.left.height + 8,
+            .chunk_count = count_blocks(shape.left.get_element_count()) + shape.right.get_element_count() / 32 +
+                           bound_chunk_count(context) + shape.left.height + 8,
             .other_bytes = 12 * offset_count * sizeof(int32_t)};
   }
 

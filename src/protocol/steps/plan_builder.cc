@@ -207,9 +207,13 @@ Material PlanBuilder::add_product_share() {
 }
 
 MatrixRecord PlanBuilder::add_matrix(const MatrixLayout& layout) {
-  const auto add_part = [&](TriplePart part) { return add_material(layout.get_block_count(part), get_packed_bytes_per_block(layout.ring_bits)); };
-  pair_bundle_.matrices.push_back({layout, {add_part(kLeftMask), add_part(kRightMask)},
-                                   {.shape = layout.convolution, .ring_bits = layout.ring_bits, .share = add_part(kProductShare)}});
+  const auto add_part = [&](TriplePart part) {
+    return add_material(layout.get_block_count(part), get_packed_bytes_per_block(layout.ring_bits));
+  };
+  pair_bundle_.matrices.push_back(
+      {layout,
+       {add_part(kLeftMask), add_part(kRightMask)},
+       {.shape = layout.convolution, .ring_bits = layout.ring_bits, .share = add_part(kProductShare)}});
   transcript_.add_integers({layout.convolution.output.width});
   add_guards(kFirstMatrixIndex + static_cast<uint32_t>(pair_bundle_.matrices.size() - 1));
   return pair_bundle_.matrices.back();

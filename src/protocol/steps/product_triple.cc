@@ -63,9 +63,10 @@ ProductTriple deal_triple(PlanBuilder& builder, const model::ProductShape& shape
 
 template <ring::RingWord Word>
 Tensor load_material(PlanBuilder& builder, const Material& material, unsigned ring_bits, const ring::Shape& shape) {
-  return add_source_stage<Word>(builder, "load triple", shape, [=](PartyState& state, ring::Range piece, std::span<Word> words) {
-    take_words(state, material, piece, ring_bits, words);
-  });
+  return add_source_stage<Word>(builder, "load triple", shape,
+                                [=](PartyState& state, ring::Range piece, std::span<Word> words) {
+                                  take_words(state, material, piece, ring_bits, words);
+                                });
 }
 
 // The exchange gives a share of each square. One block of sums takes one block of squares per channel.
@@ -134,9 +135,11 @@ ProductTriple load_matrix_triple(PlanBuilder& builder, const model::ProductShape
   const MatrixRecord record = builder.add_matrix(MatrixLayout(shape, ring_bits));
   const auto load_part = [&](TriplePart part, const Material& material, const ring::Shape& tensor_shape) {
     const ring::Shape stored_shape{static_cast<uint32_t>(material.block_count), 1, ring::kBlockElementCount};
-    return apply_gather(builder, record.layout.get_tensor_order(part), load_material<Word>(builder, material, ring_bits, stored_shape), tensor_shape);
+    return apply_gather(builder, record.layout.get_tensor_order(part),
+                        load_material<Word>(builder, material, ring_bits, stored_shape), tensor_shape);
   };
-  return {.masks = {load_part(kLeftMask, record.masks[kLeftMask], shape.left), load_part(kRightMask, record.masks[kRightMask], shape.right)},
+  return {.masks = {load_part(kLeftMask, record.masks[kLeftMask], shape.left),
+                    load_part(kRightMask, record.masks[kRightMask], shape.right)},
           .share = load_part(kProductShare, record.product.share, shape.output),
           .lacks_own_products = true};
 }
@@ -149,8 +152,8 @@ ProductTriple add_product_triple(PlanBuilder& builder, const model::ProductShape
       return deal_triple<Word>(builder, shape);
     }
     if (shape.kind == Kind::kMatrix) {
- return load_matrix_triple<Word>(builder, shape, ring_bits);
-}
+      return load_matrix_triple<Word>(builder, shape, ring_bits);
+    }
     return shape.kind == Kind::kSumOfSquares ? load_square_triple<Word>(builder, shape, ring_bits)
                                              : load_scalar_triple<Word>(builder, shape, ring_bits);
   });

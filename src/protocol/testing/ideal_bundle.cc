@@ -63,7 +63,8 @@ std::vector<SecretArray<Word>> store_masks(ByRole<BundleDraft*> drafts, Role lea
 
 // Returns shares with random guard bits.
 template <ring::RingWord Word>
-std::pair<ByRole<SecretArray<Word>>, ByRole<RingArray>> share_product(std::span<const Word> product, WordSource& source) {
+std::pair<ByRole<SecretArray<Word>>, ByRole<RingArray>> share_product(std::span<const Word> product,
+                                                                      WordSource& source) {
   ByRole<SecretArray<Word>> shares{source.generate_words<Word>(product.size()), SecretArray<Word>(product.size())};
   ByRole<RingArray> guard_bits{source.generate_words(product.size()), source.generate_words(product.size())};
   for (size_t index = 0; index < product.size(); ++index) {
@@ -72,9 +73,12 @@ std::pair<ByRole<SecretArray<Word>>, ByRole<RingArray>> share_product(std::span<
   return {std::move(shares), std::move(guard_bits)};
 }
 
-void store_ideal_matrix_head(ByRole<BundleDraft*> drafts, uint32_t matrix_index, size_t head_index, WordSource& source) {
+void store_ideal_matrix_head(ByRole<BundleDraft*> drafts, uint32_t matrix_index, size_t head_index,
+                             WordSource& source) {
   const MatrixLayout& layout = drafts[0]->get_layout().matrices[matrix_index].layout;
-  const auto get_head_size = [&](TriplePart part) { return layout.get_head_block_count(part) * ring::kBlockElementCount; };
+  const auto get_head_size = [&](TriplePart part) {
+    return layout.get_head_block_count(part) * ring::kBlockElementCount;
+  };
   std::array<ring::WideRingArray, 2> differences;
   for (const TriplePart part : {kLeftMask, kRightMask}) {
     ByRole<ring::WideRingArray> masks;
@@ -91,7 +95,8 @@ void store_ideal_matrix_head(ByRole<BundleDraft*> drafts, uint32_t matrix_index,
       .accumulate_region(differences[kLeftMask], product, {{0, shape.output.height}, {0, shape.output.channel_count}});
   const auto [shares, guard_bits] = share_product<uint64_t>(product, source);
   for (const Role role : kRoles) {
-    drafts[role]->store_wide_product(kFirstMatrixIndex + matrix_index, head_index * product.size(), shares[role], guard_bits[role]);
+    drafts[role]->store_wide_product(kFirstMatrixIndex + matrix_index, head_index * product.size(), shares[role],
+                                     guard_bits[role]);
   }
 }
 

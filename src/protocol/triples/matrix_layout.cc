@@ -11,7 +11,8 @@ uint32_t choose_tap_count(const model::ProductShape& product, unsigned ring_bits
   const size_t padding_bits = size_t{product.left.width} * product.left.channel_count * (2 * ring_bits + 10);
   std::vector<size_t> bit_counts;
   for (size_t tap_count = 1; tap_count <= kMaxTapCount; ++tap_count) {
-    bit_counts.push_back(tap_count * padding_bits + ring::divide_rounding_up(product.right.channel_count, tap_count) * kDigestBits);
+    bit_counts.push_back(tap_count * padding_bits +
+                         ring::divide_rounding_up(product.right.channel_count, tap_count) * kDigestBits);
   }
   return 1 + static_cast<uint32_t>(std::ranges::min_element(bit_counts) - bit_counts.begin());
 }
@@ -26,7 +27,8 @@ std::vector<int32_t> list_offsets(size_t count, size_t stride) {
 
 }  // namespace
 
-MatrixLayout::MatrixLayout(const model::ProductShape& product, unsigned ring_bits) : product(product), ring_bits(ring_bits) {
+MatrixLayout::MatrixLayout(const model::ProductShape& product, unsigned ring_bits)
+    : product(product), ring_bits(ring_bits) {
   const uint32_t tap_count = choose_tap_count(product, ring_bits);
   const auto digest_count = static_cast<uint32_t>(ring::divide_rounding_up(product.right.channel_count, tap_count));
   convolution = {.input = {product.left.width, 1, product.left.channel_count},
@@ -35,8 +37,9 @@ MatrixLayout::MatrixLayout(const model::ProductShape& product, unsigned ring_bit
 }
 
 size_t MatrixLayout::get_head_block_count(TriplePart part) const {
-  return count_blocks(part == kRightMask ? convolution.get_weight_count()
-                                         : (part == kLeftMask ? convolution.input : convolution.output).get_element_count());
+  return count_blocks(part == kRightMask
+                          ? convolution.get_weight_count()
+                          : (part == kLeftMask ? convolution.input : convolution.output).get_element_count());
 }
 
 model::Gather MatrixLayout::get_tensor_order(TriplePart part) const {
@@ -54,7 +57,8 @@ model::Gather MatrixLayout::get_tensor_order(TriplePart part) const {
   }
   // Output pixel i meets tap g - 1 - i.
   for (size_t index = 0; index < columns.size(); ++index) {
-    columns[index] = static_cast<int32_t>((tap_count - 1 - index / digest_count) * term_count * digest_count + index % digest_count);
+    columns[index] =
+        static_cast<int32_t>((tap_count - 1 - index / digest_count) * term_count * digest_count + index % digest_count);
   }
   return {{std::move(heads), list_offsets(term_count, digest_count), std::move(columns)}};
 }

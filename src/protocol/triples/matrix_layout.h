@@ -4,8 +4,9 @@
 // and its K x N factor a window of g taps. With zero padding, the g output pixels of a row each meet one tap, and N / g
 // digests suffice. Each padding pixel costs more than an input pixel, which limits g.
 //
-// Each head has its own digests and keys. A digest must never cover two Products: the second one's factor depends on the
-// digest's secret u, so a server that deviates would get an encryption of a function of u under u, and read activations.
+// Each head has its own digests and keys. A digest must never cover two Products: the second one's factor depends on
+// the digest's secret u, so a server that deviates would get an encryption of a function of u under u, and read
+// activations.
 #pragma once
 
 #include "model/product.h"

@@ -108,7 +108,8 @@ class LatticeExchange final : public MatrixTriples::Exchange {
 
   void run_bundle_task(size_t task_index, Bytes received, MutableBytes message) {
     if (scheme_->bundle_schedule.tasks[task_index].kind == lattice::TaskKind::kWrite) {
-      bundle_->run_write_task(task_index, std::bind_front(&LatticeExchange::store_mask, this, protocol::kLeftMask), message);
+      bundle_->run_write_task(task_index, std::bind_front(&LatticeExchange::store_mask, this, protocol::kLeftMask),
+                              message);
     } else {
       bundle_->reader.run_task(task_index, received, std::bind_front(&LatticeExchange::store_share, this));
     }
@@ -126,11 +127,14 @@ class LatticeExchange final : public MatrixTriples::Exchange {
   }
 
   void store_mask(protocol::TriplePart part, size_t head_index, size_t first_index, std::span<const Word> mask) {
-    draft_.store_matrix_mask(matrix_index_, part, locate_element(part, head_index, first_index), pad_to_blocks<uint64_t>(mask));
+    draft_.store_matrix_mask(matrix_index_, part, locate_element(part, head_index, first_index),
+                             pad_to_blocks<uint64_t>(mask));
   }
 
-  void store_share(size_t head_index, size_t first_index, std::span<const Word> share, std::span<const uint32_t> guard_bits) {
-    draft_.store_wide_product(protocol::kFirstMatrixIndex + matrix_index_, locate_element(protocol::kProductShare, head_index, first_index),
+  void store_share(size_t head_index, size_t first_index, std::span<const Word> share,
+                   std::span<const uint32_t> guard_bits) {
+    draft_.store_wide_product(protocol::kFirstMatrixIndex + matrix_index_,
+                              locate_element(protocol::kProductShare, head_index, first_index),
                               pad_to_blocks<uint64_t>(share), pad_to_blocks<uint32_t>(guard_bits));
   }
 
@@ -187,8 +191,10 @@ Result<MatrixPlan> MatrixPlan::create(const protocol::PairBundleLayout& layout, 
       openings.push_back({matrix.convolution.input, matrix.ring_bits, {{head_index, 0}}});
     }
     const size_t spare_bytes = max_schedule_bytes - std::min(max_schedule_bytes, plan.bound_schedule_bytes());
-    TWINFER_ASSIGN_OR_RETURN(auto scheme, lattice::create_triple_scheme(
-        parameters, std::vector(openings.size(), lattice::Layer{matrix.convolution, matrix.ring_bits}), openings, spare_bytes));
+    TWINFER_ASSIGN_OR_RETURN(
+        auto scheme, lattice::create_triple_scheme(
+                         parameters, std::vector(openings.size(), lattice::Layer{matrix.convolution, matrix.ring_bits}),
+                         openings, spare_bytes));
     const size_t unit_count = std::max(scheme->mask_schedule.tasks.size(), scheme->bundle_schedule.tasks.size());
     plan.first_unit_indexes.push_back(plan.first_unit_indexes.back() + unit_count);
     plan.schemes.push_back(std::move(scheme));
@@ -198,8 +204,9 @@ Result<MatrixPlan> MatrixPlan::create(const protocol::PairBundleLayout& layout, 
 
 void MatrixPlan::append_tasks(pipeline::JobDescription& description) const {
   TWINFER_CHECK(description.stage_names.size() == Stage::kStartMask);
-  description.stage_names.insert(description.stage_names.end(), {"draw matrix masks", "exchange matrix digests",
-                                 "start matrix fractions", "exchange matrix fractions", "check matrix triple"});
+  description.stage_names.insert(description.stage_names.end(),
+                                 {"draw matrix masks", "exchange matrix digests", "start matrix fractions",
+                                  "exchange matrix fractions", "check matrix triple"});
   std::vector<JobTaskIndex> last_tasks;
   for (size_t index = 0; index < schemes.size(); ++index) {
     const uint32_t unit_index = first_unit_indexes[index];
@@ -227,17 +234,19 @@ size_t MatrixPlan::bound_working_bytes() const {
   std::array<size_t, kMaxRunningExchangeCount> byte_counts{};
   for (size_t index = 0; index < schemes.size(); ++index) {
     size_t& byte_count = byte_counts[index % byte_counts.size()];
-    byte_count = std::max(byte_count, schemes[index]->cost.mask_memory_bytes + schemes[index]->cost.bundle_memory_bytes);
+    byte_count =
+        std::max(byte_count, schemes[index]->cost.mask_memory_bytes + schemes[index]->cost.bundle_memory_bytes);
   }
   return std::reduce(byte_counts.begin(), byte_counts.end());
 }
 
-MatrixTriples::MatrixTriples(const MatrixPlan& plan, const lattice::PublicSeed& public_seed, protocol::BundleDraft& draft,
-                             RandomSource& random)
+MatrixTriples::MatrixTriples(const MatrixPlan& plan, const lattice::PublicSeed& public_seed,
+                             protocol::BundleDraft& draft, RandomSource& random)
     : plan_(plan) {
   for (const auto& scheme : plan.schemes) {
     protocol::visit_word_type(scheme->layout.word_bits, [&]<typename Word>(Word) {
-      exchanges_.push_back(std::make_unique<LatticeExchange<Word>>(scheme, public_seed, draft, exchanges_.size(), random));
+      exchanges_.push_back(
+          std::make_unique<LatticeExchange<Word>>(scheme, public_seed, draft, exchanges_.size(), random));
     });
   }
 }
@@ -246,8 +255,8 @@ MatrixTriples::~MatrixTriples() = default;
 
 Status MatrixTriples::run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) {
   const auto first_unit = std::prev(std::ranges::upper_bound(plan_.first_unit_indexes, task.unit_index));
-  return exchanges_[first_unit - plan_.first_unit_indexes.begin()]->run_task(static_cast<Stage>(task.stage_index),
-                                                                            task.unit_index - *first_unit, received, message);
+  return exchanges_[first_unit - plan_.first_unit_indexes.begin()]->run_task(
+      static_cast<Stage>(task.stage_index), task.unit_index - *first_unit, received, message);
 }
 
 }  // namespace twinfer::supply

@@ -12,7 +12,8 @@
 namespace twinfer::supply {
 
 // Task `index` of a schedule whose tasks begin at `first_index` of their job. Its stage is its lattice::TaskKind.
-pipeline::JobTask describe_lattice_task(const lattice::Schedule& schedule, uint32_t index, pipeline::JobTaskIndex first_index);
+pipeline::JobTask describe_lattice_task(const lattice::Schedule& schedule, uint32_t index,
+                                        pipeline::JobTaskIndex first_index);
 
 // Immutable, and without secrets.
 struct MatrixPlan {
@@ -35,7 +36,8 @@ struct MatrixPlan {
 class MatrixTriples {
  public:
   // Only the constructor uses `random`. `plan` and `draft` outlive the object.
-  MatrixTriples(const MatrixPlan& plan, const lattice::PublicSeed& public_seed, protocol::BundleDraft& draft, RandomSource& random);
+  MatrixTriples(const MatrixPlan& plan, const lattice::PublicSeed& public_seed, protocol::BundleDraft& draft,
+                RandomSource& random);
   ~MatrixTriples();
 
   // Fails only if a bit has flipped in memory.

@@ -16,7 +16,9 @@ constexpr std::tuple kProductStores{&protocol::BundleDraft::store_product, &prot
 
 DigestJob::DigestJob(const std::shared_ptr<const TriplePlan>& plan, const lattice::PublicSeed& public_seed,
                      const Seed& own_mask_seed, RandomSource& random, std::shared_ptr<const protocol::PartyModel> model)
-    : weight_prg_(own_mask_seed), model_(std::move(model)), mask_(std::make_shared<DigestedMask>(DigestedMask{plan, public_seed})) {
+    : weight_prg_(own_mask_seed),
+      model_(std::move(model)),
+      mask_(std::make_shared<DigestedMask>(DigestedMask{plan, public_seed})) {
   lattice::visit_scheme(plan->get_scheme()->layout, [&]<typename Scheme>(Scheme) {
     mask_->party = std::make_unique<lattice::MaskParty<Scheme>>(plan->get_scheme(), public_seed, random);
   });
@@ -46,7 +48,9 @@ void DigestJob::run_party_task(lattice::MaskParty<Scheme>& party, const pipeline
 
 TripleJob::TripleJob(std::shared_ptr<const DigestedMask> mask, protocol::Role role,
                      std::shared_ptr<protocol::BundleDraft> draft, RandomSource& random)
-    : mask_(std::move(mask)), draft_(std::move(draft)), matrices_(mask_->plan->get_matrices(), mask_->public_seed, *draft_, random) {
+    : mask_(std::move(mask)),
+      draft_(std::move(draft)),
+      matrices_(mask_->plan->get_matrices(), mask_->public_seed, *draft_, random) {
   lattice::visit_scheme(mask_->plan->get_scheme()->layout, [&]<typename Scheme>(Scheme) {
     party_ =
         std::make_unique<lattice::BundleParty<Scheme>>(mask_->get_party<Scheme>(), role == protocol::kRole1, random);

@@ -35,17 +35,19 @@ Result<std::shared_ptr<const TriplePlan>> TriplePlan::create(const protocol::Pla
   auto scheme = lattice::create_triple_scheme(parameters, std::move(layers), openings, max_schedule_bytes);
   auto matrices = MatrixPlan::create(layout, parameters, max_schedule_bytes);
   if (!scheme.is_ok() || !matrices.is_ok()) {
-    return add_context(scheme.is_ok() ? matrices.get_error() : scheme.get_error(), "a pair cannot generate this model's triples without a dealer");
+    return add_context(scheme.is_ok() ? matrices.get_error() : scheme.get_error(),
+                       "a pair cannot generate this model's triples without a dealer");
   }
   return std::make_shared<const TriplePlan>(*std::move(scheme), *std::move(matrices));
 }
 
 TriplePlan::TriplePlan(std::shared_ptr<const lattice::TripleScheme> scheme, MatrixPlan matrices)
-    : scheme_(std::move(scheme)), matrices_(std::move(matrices)),
+    : scheme_(std::move(scheme)),
+      matrices_(std::move(matrices)),
       digest_description_(describe_schedule(scheme_->mask_schedule, {"write digests", "read digests"})),
       triple_description_(
           describe_schedule(scheme_->bundle_schedule, {"write fractions", "read fractions", "multiply fractions"})) {
- matrices_.append_tasks(triple_description_);
+  matrices_.append_tasks(triple_description_);
 }
 
 }  // namespace twinfer::supply
