@@ -18,7 +18,6 @@ struct OperationCase {
   // What the operation's node adds on the default link, by Backend.
   std::array<uint32_t, kBackendCount> flight_counts{};
   std::array<size_t, kBackendCount> peer_bytes{};
-  bool is_refused = false;
 };
 
 // One overload per operation, so a new operation without a case does not compile.
@@ -47,7 +46,7 @@ OperationCase add_case(const model::Requantize& /*operation*/, ModelBuilder& bui
   return {builder.add_requantize(builder.add_convolution(0, 4, make_window(1)), 6), {3, 9, 3}, {3200, 15488, 9088}};
 }
 OperationCase add_case(const model::Spline& /*operation*/, ModelBuilder& builder) {
-  return {.output = builder.add_spline(builder.add_convolution(0, 4, make_window(1)), true), .is_refused = true};
+  return {builder.add_spline(builder.add_convolution(0, 4, make_window(1)), true), {7, 7, 6}, {25728, 25728, 26176}};
 }
 OperationCase add_case(const model::Gather& /*operation*/, ModelBuilder& builder) {
   const model::Gather gather = model::testing::make_gather(builder.get_shape(0), {15, -1, 0}, {3, 3}, {1, 0});
@@ -80,10 +79,6 @@ TEST_P(OperationTest, IsExactWithItsFlightsAndBytes) {
   program.conversion = backend == kAdders ? model::Conversion::kAdder : model::Conversion::kTable;
   program.outputs[0].ring_bits = 28;
   ASSERT_EQ(program.nodes[expected.output].operation.index(), operation_index);
-  ASSERT_EQ(create_plan(program, mode).is_ok(), !expected.is_refused);
-  if (expected.is_refused) {
-    return;
-  }
   for (uint64_t seed = 0; seed < 4; ++seed) {
     testing::expect_exact_result(model, mode, seed);
   }

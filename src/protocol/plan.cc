@@ -35,17 +35,6 @@ std::shared_ptr<const Plan> lower_program(model::Program source, const ProgramAn
   return std::move(builder).finish_plan(expression_bytes);
 }
 
-Status check_operations(const model::Program& program) {
-  for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
-    const model::Operation& operation = program.nodes[index].operation;
-    if (std::holds_alternative<model::Spline>(operation)) {
-      return make_error(ErrorCode::kInvalidArgument, "the servers have no protocol for {}",
-                        model::describe_node(program, index));
-    }
-  }
-  return {};
-}
-
 Status check_matrix_rings(const model::Program& program, const ProgramAnalysis& analysis) {
   for (model::TensorIndex index = 0; index < program.nodes.size(); ++index) {
     const auto* product = std::get_if<model::Product>(&program.nodes[index].operation);
@@ -70,7 +59,6 @@ std::vector<unsigned> derive_ring_bits(const model::Program& program) {
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode, size_t max_memory_bytes,
                                                 const LinkProfile& link) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
-  TWINFER_RETURN_IF_ERROR(check_operations(program));
   const ProgramAnalysis analysis = analyze_program(program);
   // A client's shares have 32 bits, and the extension to a wider ring needs a spare one.
   if (select_word_bits(analysis) > 32 &&

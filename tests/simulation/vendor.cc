@@ -21,6 +21,9 @@ model::CompiledModel build_network(ModelKind kind, uint64_t seed) {
   if (kind == ModelKind::kLargeResidual) {
     return model::testing::build_residual_model(seed, 64, 16);
   }
+  if (kind == ModelKind::kProducts) {
+    return model::testing::build_product_model(seed);
+  }
   if (kind == ModelKind::kResidual) {
     return model::testing::build_residual_model(seed, 12, 2);
   }

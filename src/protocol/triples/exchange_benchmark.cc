@@ -34,7 +34,8 @@ void time_exchange(benchmark::State& state, const TripleExchange& exchange) {
   }
   const auto element_count = static_cast<double>(exchange.get_element_count(kLeftMask));
   state.counters["bits/element"] = 8 * static_cast<double>(byte_count) / element_count;
-  state.counters["time/element"] = {element_count, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+  state.counters["time/element"] = {element_count,
+                                    benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
 void time_scalar_triple(benchmark::State& state) {
@@ -44,9 +45,13 @@ void time_scalar_triple(benchmark::State& state) {
   time_exchange(state, *create_scalar_exchange(50176 / vector_size, vector_size, kRingBits, state.range(1)));
 }
 
-void time_square_triple(benchmark::State& state) { time_exchange(state, *create_square_exchange(65536, state.range(0))); }
+void time_square_triple(benchmark::State& state) {
+  time_exchange(state, *create_square_exchange(65536, state.range(0)));
+}
 
-BENCHMARK(time_scalar_triple)->ArgNames({"vector_size", "digit_bits"})->ArgsProduct({{49, 196, 12544}, {1, 3, 4, 5, 6}});
+BENCHMARK(time_scalar_triple)
+    ->ArgNames({"vector_size", "digit_bits"})
+    ->ArgsProduct({{49, 196, 12544}, {1, 3, 4, 5, 6}});
 BENCHMARK(time_square_triple)->ArgName("ring_bits")->Arg(38)->Arg(53);
 
 }  // namespace
