@@ -16,7 +16,8 @@ Format select_description_format(const Manifest& manifest) {
       preprocessing.truncates_levels || preprocessing.resize_mode > imaging::ResizeMode::kPad ||
       preprocessing.resize_filter > imaging::ResizeFilter::kOpenCvNearest ||
       preprocessing.equalization > imaging::Equalization::kClahe ||
-      std::ranges::any_of(manifest.outputs, [](const OutputDescription& output) { return !output.map_floors.empty(); });
+      std::ranges::any_of(manifest.outputs,
+                          [](const OutputDescription& output) { return !output.map_floors.empty() || output.is_mask; });
   return {kDescriptionFormat.name, kDescriptionFormat.magic, needs_second_version ? 2U : 1U};
 }
 

@@ -43,6 +43,11 @@ struct WideInterval {
     minimum += __int128_t{factor} * (factor < 0 ? value.maximum : value.minimum);
     maximum += __int128_t{factor} * (factor < 0 ? value.minimum : value.maximum);
   }
+
+  void intersect_with(__int128_t center, __int128_t radius) {
+    minimum = std::max(minimum, center - radius);
+    maximum = std::min(maximum, center + radius);
+  }
 };
 
 inline Interval join_intervals(const Interval& left, const Interval& right) {

@@ -1,4 +1,5 @@
 #include "model.pb.h"
+#include "model/norm_bounds.h"
 #include "model/operations/windows.h"
 #include "model/weight_norms.h"
 
@@ -7,6 +8,19 @@ namespace {
 
 size_t count_weights_per_channel(const Convolution& convolution, const NodeView& view) {
   return count_taps(convolution.window) * (view.get_input().shape.channel_count / convolution.group_count);
+}
+
+// `window_norm` bounds the Euclidean norm of the inputs of one output.
+void apply_cauchy_schwarz(const NodeParameters& parameters, __int128_t window_norm, std::vector<WideInterval>& sums) {
+  std::vector<__int128_t> squared_norms(sums.size());
+  for (size_t index = 0; index < parameters.weights.size(); ++index) {
+    const int64_t weight = static_cast<int32_t>(parameters.weights[index]);
+    squared_norms[index % sums.size()] += __int128_t{weight} * weight;
+  }
+  for (size_t output = 0; output < sums.size(); ++output) {
+    sums[output].intersect_with(join_words(parameters.bias, parameters.high_bias, output),
+                                window_norm * get_ceiling_root(squared_norms[output]));
+  }
 }
 
 template <ring::RingWord Word>
@@ -81,6 +95,10 @@ class ConvolutionDefinition final : public LinearDefinition<Convolution> {
         sums[output].add_product(static_cast<int32_t>(parameters.weights[weight_offset + output]), values);
       }
     });
+    if (const std::optional<int64_t> norm =
+            bound_normalized_norm(context.program, context.earlier_bounds, context.get_input())) {
+      apply_cauchy_schwarz(parameters, __int128_t{*norm} * get_ceiling_root(count_taps(convolution.window)), sums);
+    }
     return narrow_bounds(sums);
   }
 

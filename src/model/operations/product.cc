@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "model.pb.h"
+#include "model/norm_bounds.h"
 #include "model/operations/common.h"
 #include "ring/elementwise.h"
 
@@ -134,6 +135,10 @@ class ProductDefinition final : public LinearDefinition<Product> {
         sum.minimum += is_square ? std::max<__int128_t>(value.minimum, 0) : value.minimum;
         sum.maximum += value.maximum;
       }
+    }
+    if (const std::optional<int64_t> norm =
+            bound_normalized_norm(context.program, context.earlier_bounds, context.node)) {
+      std::ranges::for_each(sums, [&](WideInterval& sum) { sum.intersect_with(0, *norm); });
     }
     return narrow_bounds(sums);
   }
