@@ -8,7 +8,7 @@ add_test_mutant(salt_without_bundle protocol AGuessedSeedGivesNoMask ${scalar_tr
 # No message repeats, and the pad that a receiver lacks is independent of its own.
 add_test_mutant(repeated_tree_message protocol AnotherCopyOfATreeHasOtherMessages protocol/triples/punctured_tree.cc
                 "index * sizeof(nodes)" "0")
-add_test_mutant(one_pad_per_choice protocol ReceiverSeesUniformBits protocol/triples/plain_ots.cc
+add_test_mutant(one_pad_per_choice protocol SquareReceiverSeesUniformBits protocol/triples/plain_ots.cc
                 "pad_index * pad_bits + first_bit" "first_bit")
 
 # An exchange runs once, on OTs that it erases.
