@@ -135,7 +135,9 @@ std::optional<__int128_t> bound_product_norm(const Program& program, std::span<c
   }
   std::priority_queue<std::tuple<__int128_t, int64_t, int64_t>> parts;
   const auto add_part = [&](int64_t first, int64_t last) {
-    parts.emplace(__int128_t{get_ceiling_root(last)} * function.bound_magnitude({first, last}), first, last);
+    constexpr int kFractionBits = 16;
+    const __int128_t root = get_ceiling_root(__int128_t{last} << 2 * kFractionBits);
+    parts.emplace((root * function.bound_magnitude({first, last}) >> kFractionBits) + 1, first, last);
   };
   add_part(bounds[*source][0].minimum, bounds[*source][0].maximum);
   for (size_t count = 0; count < kMaxSplitCount && std::get<1>(parts.top()) < std::get<2>(parts.top()); ++count) {
