@@ -4,6 +4,7 @@
 
 #include "model/model_file.h"
 #include "model/testing/test_models.h"
+#include "model/testing/wide_models.h"
 
 namespace {
 
@@ -17,7 +18,7 @@ const std::map<std::string, CompiledModel (*)(uint64_t seed)> kBuilders = {
      [](uint64_t seed) {
        return testing::build_random_model(seed, {true, true, true});
      }},
-    {"products", [](uint64_t seed) { return testing::build_product_model(seed, 32); }},
+    {"products", [](uint64_t seed) { return testing::build_narrow_or_wide_product_model(seed, 32); }},
     {"masks", [](uint64_t seed) { return testing::build_segmentation_model(seed, 224); }},
     {"masks_with_scores", [](uint64_t seed) { return testing::build_segmentation_model(seed, 224, true); }}};
 

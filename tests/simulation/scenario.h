@@ -58,7 +58,7 @@ enum class ModelKind {
   kRandom,
   kLargeResidual,
   kScaledResNet,  // ResNet-18's layers and flights, with about 1/64 of its activations and weights.
-  kProducts,      // With Gathers and each kind of Product.
+  kProducts,      // With Splines, Gathers and each kind of Product.
 };
 
 // A phase after the recovery, in which several models compete for the pairs.

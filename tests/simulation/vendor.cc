@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "model/testing/test_models.h"
+#include "model/testing/wide_models.h"
 #include "model/weight_norms.h"
 #include "server/model_admission.h"
 #include "server/testing/pair_harness.h"
@@ -22,7 +23,7 @@ model::CompiledModel build_network(ModelKind kind, uint64_t seed) {
     return model::testing::build_residual_model(seed, 64, 16);
   }
   if (kind == ModelKind::kProducts) {
-    return model::testing::build_product_model(seed);
+    return model::testing::build_narrow_or_wide_product_model(seed, 8);
   }
   if (kind == ModelKind::kResidual) {
     return model::testing::build_residual_model(seed, 12, 2);

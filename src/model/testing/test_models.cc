@@ -254,8 +254,10 @@ CompiledModel build_product_model(uint64_t seed, uint32_t image_size) {
   ModelBuilder builder(seed, {image_size, image_size, 1});
   const auto requantize = [&](TensorIndex input) { return builder.add_requantize(input, kActivationBits, -32); };
   const auto sum_pixels = [&](TensorIndex input) { return builder.add_sum_pool(input, make_window(image_size)); };
-  TensorIndex tensor = requantize(builder.add_convolution(0, kChannelCount, make_window(3, 1, 1)));
-  const TensorIndex scales = requantize(builder.add_fully_connected(sum_pixels(tensor), kChannelCount));
+  TensorIndex tensor =
+      builder.add_spline(builder.add_convolution(0, kChannelCount, make_window(3, 1, 1)), /*is_rectifier=*/true);
+  const TensorIndex scales =
+      builder.add_spline(builder.add_fully_connected(sum_pixels(tensor), kChannelCount), /*is_rectifier=*/false);
   tensor = requantize(builder.add_product(Product::Kind::kBroadcast, {tensor, scales}));
   const TensorIndex norms = requantize(builder.add_product(Product::Kind::kSumOfSquares, {tensor}));
   tensor = requantize(builder.add_product(Product::Kind::kBroadcast, {tensor, norms}));

@@ -72,8 +72,8 @@ CompiledModel build_residual_model(uint64_t seed, uint32_t image_size = 32, uint
 // `has_scores`, 3 logits precede them. Has Clips.
 CompiledModel build_segmentation_model(uint64_t seed, uint32_t image_size = 32, bool has_scores = false);
 
-// "products": a squeeze-and-excitation block, a scaling of each pixel by its sum of squares, a transposition,
-// attention, and 3 logits. Has Clips.
+// "products": a squeeze-and-excitation block with Splines, a scaling of each pixel by its sum of squares, a
+// transposition, attention, and 3 logits. Has Clips.
 CompiledModel build_product_model(uint64_t seed, uint32_t image_size = 8);
 
 struct ExtraOperations {

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "model/testing/test_models.h"
+
 namespace twinfer::model::testing {
 
 CompiledModel widen_words(CompiledModel model) {
@@ -36,6 +38,11 @@ CompiledModel widen_rings(CompiledModel model, uint32_t max_ring_bits, uint64_t 
     *input_bits = max_ring_bits;
   }
   return widen_words(std::move(model));
+}
+
+CompiledModel build_narrow_or_wide_product_model(uint64_t seed, uint32_t image_size) {
+  CompiledModel model = build_product_model(seed, image_size);
+  return seed % 2 == 1 ? widen_rings(std::move(model), 38, seed) : std::move(model);
 }
 
 }  // namespace twinfer::model::testing

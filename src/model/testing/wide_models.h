@@ -12,4 +12,7 @@ CompiledModel widen_words(CompiledModel model);
 // for the others.
 CompiledModel widen_rings(CompiledModel model, uint32_t max_ring_bits, uint64_t seed);
 
+// build_product_model(), with rings of up to 38 bits if `seed` is odd.
+CompiledModel build_narrow_or_wide_product_model(uint64_t seed, uint32_t image_size);
+
 }  // namespace twinfer::model::testing
