@@ -64,8 +64,11 @@ TEST(ModelAdmissionTest, TheAccountCoversWhatTheAllocatorCounts) {
   }
   std::vector<model::Program> programs = list_small_programs_with_large_plans();
   programs.push_back(model::testing::build_residual_model(1, 128, 32).manifest.program);
+  programs.push_back(model::testing::build_product_model(1, 48).manifest.program);
   for (uint64_t seed = 0; seed < 20; ++seed) {
     programs.push_back(model::testing::build_random_model(seed).manifest.program);
+    programs.push_back(
+        model::testing::build_random_model(seed, {.has_gathers = true, .has_products = true}).manifest.program);
   }
   for (size_t index = 0; index < programs.size(); ++index) {
     for (const auto& [mode, conversion] :
