@@ -83,7 +83,7 @@ double weigh_gate(const std::shared_ptr<const OtGate>& gate) {
 }  // namespace
 
 CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile& link)
-    : flight_costs_(program.nodes.size()) {
+    : critical_depths_(program.nodes.size()), flight_costs_(program.nodes.size()) {
   const uint64_t round_trip_ms = std::min(link.round_trip_ms, kMaxLinkProfile.round_trip_ms);
   const uint64_t mbit_s = std::min(link.bandwidth_mbit_s, kMaxLinkProfile.bandwidth_mbit_s);
   const std::vector<PathLengths> paths = measure_paths(program, std::vector<bool>(program.nodes.size()));
@@ -120,6 +120,7 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
   for (size_t index = 0; index < paths.size(); ++index) {
     if (!has_slack[index] && count_nominal_flights(program.nodes[index]).in_gates > 0) {
       critical_gates[paths[index].preceding].push_back(index);
+      critical_depths_[index] = paths[index].preceding;
     }
   }
   const auto count_node_blocks = [&](size_t index) {
@@ -145,6 +146,16 @@ CostWeights CostModel::get_weights(model::TensorIndex node_index, size_t element
     weights.long_flight = *cost / padded_count;
   }
   return weights;
+}
+
+std::vector<model::TensorIndex> CostModel::list_parallel_gates(model::TensorIndex node_index) const {
+  std::vector<model::TensorIndex> gates;
+  for (model::TensorIndex index = 0; index < critical_depths_.size(); ++index) {
+    if (index == node_index || (critical_depths_[index] && critical_depths_[index] == critical_depths_[node_index])) {
+      gates.push_back(index);
+    }
+  }
+  return gates;
 }
 
 CostWeights adapt_to_ot_gates(const CostWeights& weights, Mode mode) {

@@ -17,9 +17,12 @@ class CostModel {
 
   // For the node's gates that run in the same flights, on `element_count` elements in total.
   CostWeights get_weights(model::TensorIndex node_index, size_t element_count) const;
+  // The critical gates at the node's depth, or only the node if it is not critical.
+  std::vector<model::TensorIndex> list_parallel_gates(model::TensorIndex node_index) const;
 
  private:
   CostWeights weights_;
+  std::vector<std::optional<uint64_t>> critical_depths_;  // Of each critical gate.
   std::vector<uint64_t> flight_costs_;  // Each node's part of the cost of one flight; 0 beside the critical path.
   std::vector<std::optional<uint64_t>> long_flight_costs_;  // Likewise. Empty if the node has too little slack.
 };

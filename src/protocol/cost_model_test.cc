@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "model/testing/test_models.h"
 #include "protocol/plan_memory.h"
 #include "protocol/testing/lazy_evaluation.h"
@@ -81,6 +83,31 @@ TEST(CostModelTest, ParallelGatesShareTheCostOfAFlight) {
   EXPECT_EQ(get_flight_weight({27, 27, 27}), get_flight_weight({27}) / 3);
   EXPECT_EQ(get_flight_weight({27, 5}), get_flight_weight({27}));
   EXPECT_EQ(get_flight_weight({5, 27}), 0U);
+}
+
+// By itself, each table would take a level of blocks up to another size of the tensor.
+TEST(CostModelTest, ParallelSplinesTakeTheSameFlights) {
+  std::set<uint32_t> flight_counts;
+  for (const uint32_t channel_count : {1, 4, 8, 16, 32, 64, 128, 256}) {
+    const ring::Shape shape{16, 16, channel_count};
+    model::Program program{{{"input", model::Input{}, {}, shape}}};
+    for (const uint32_t index_bits : {5, 7}) {
+      model::Spline spline{.input_bits = 30, .shift = 10, .fraction_bits = 6, .range_bits = 14};
+      for (int32_t index = 0; index < 1 << index_bits; ++index) {
+        spline.intercepts.push_back(index * index);
+        spline.slopes.push_back(2 * index + 1);
+      }
+      program.nodes.push_back({"spline", spline, {0}, shape});
+    }
+    program.nodes.push_back({"sum", model::WeightedSum{{1, 1}}, {1, 2}, shape});
+    program.nodes.push_back({"pixel", model::SumPool{}, {3}, {1, 1, channel_count}});
+    program.outputs = {{4, 32}};
+    const std::vector<Cost> costs =
+        (*create_plan(program, Mode::kPair, SIZE_MAX, {.latency_target_ms = 0}))->node_costs;
+    EXPECT_EQ(costs[1].flight_count, costs[2].flight_count) << channel_count;
+    flight_counts.insert(costs[1].flight_count);
+  }
+  EXPECT_GE(flight_counts.size(), 3U);
 }
 
 TEST(CostModelTest, AFasterLinkTradesOnlineBytesForSmallerBundles) {

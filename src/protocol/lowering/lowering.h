@@ -19,6 +19,7 @@ struct LoweringContext {
   std::vector<Expression> values;  // By node.
   std::map<model::TensorIndex, OpenedInput> opened_inputs;
   std::map<model::TensorIndex, std::vector<model::TensorIndex>> deferred_products;  // The convolutions of each gate.
+  std::map<model::TensorIndex, std::shared_ptr<const OtGate>> spline_gates;  // Chosen with an earlier, parallel one.
 
   const model::Node& get_node() const { return builder.get_program().nodes[node_index]; }
   unsigned get_ring_bits() const { return analysis.widths[node_index].ring_bits; }

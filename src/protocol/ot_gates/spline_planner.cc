@@ -10,6 +10,7 @@ namespace twinfer::protocol {
 namespace {
 
 constexpr unsigned kMaxWindowLevelCount = 3;
+constexpr unsigned kMaxSplineLevelCount = kNominalSplineLevelCount + kLongGateFlightCount;
 constexpr unsigned kMinWindowDigitBits = 2;
 constexpr unsigned kMaxWindowDigitBits = 7;
 constexpr unsigned kMaxHalvedWidth = 3;
@@ -71,33 +72,86 @@ std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, uns
   return best == entry->second.end() ? std::nullopt : std::optional(best->digits);
 }
 
-// The blocks, the extension and the carries have independent bits, so each is chosen with the best of the others. Three
-// levels of carries, the most blocks and the extension fit every spline.
-SplineForm choose_spline_form(const SplineGateDescription& description, const CostWeights& weights) {
-  SplineForm best{choose_window_digits(description.get_fields(), kMaxWindowLevelCount, weights).value()};
-  uint64_t best_cost = UINT64_MAX;
-  const auto try_form = [&](const SplineForm& form) {
+// The blocks, the extension and the carries have independent costs, so each is measured with the others fixed. The most
+// blocks and three levels of carries fit every spline.
+SplineOptions::SplineOptions(const SplineGateDescription& description, const CostWeights& weights) : weights_(weights) {
+  std::vector<Option> variants;
+  const auto measure_variant = [&](const SplineForm& form) {
     const OtGateCost cost =
         count_ot_gate_cost([&](OtGateBuilder& builder) { return description.describe_gate(builder, form); },
                            description.get_input_count());
-    const uint64_t weighted_cost = weights.weigh_usage(cost.get_usage(), kNominalSplineLevelCount + 1);
-    if (cost.is_feasible() && weighted_cost < best_cost) {
-      best = form;
-      best_cost = weighted_cost;
+    if (cost.is_feasible()) {
+      variants.push_back({form, cost.get_usage()});
     }
   };
+  const WindowDigits digits = choose_window_digits(description.get_fields(), kMaxWindowLevelCount, weights).value();
   for (unsigned block_bits = 0; block_bits <= kMaxBlockBits && block_bits < description.get_index_bits();
        ++block_bits) {
-    try_form({best.digits, block_bits});
+    measure_variant({digits, block_bits});
   }
-  for (unsigned level_count = kMaxWindowLevelCount - 1; level_count > 0; --level_count) {
-    if (const std::optional<WindowDigits> digits =
-            choose_window_digits(description.get_fields(), level_count, weights)) {
-      try_form({*digits, best.block_bits});
+  options_ = std::exchange(variants, {});
+  const Option base = options_.at(0);
+  // Combines each option with what each variant changes in `base`.
+  const auto combine_variants = [&](auto SplineForm::*member) {
+    for (const Option& option : std::vector(options_)) {
+      for (const Option& variant : variants) {
+        Option& combined = options_.emplace_back(option);
+        combined.form.*member = variant.form.*member;
+        for (const auto field : {&GateUsage::online_bits, &GateUsage::ot_count, &GateUsage::flight_count}) {
+          combined.usage.*field += variant.usage.*field - base.usage.*field;
+        }
+      }
+    }
+    variants.clear();
+  };
+  measure_variant({digits, base.form.block_bits, false});
+  combine_variants(&SplineForm::has_extension);
+  for (unsigned level_count = 1; level_count < kMaxWindowLevelCount; ++level_count) {
+    if (const auto other_digits = choose_window_digits(description.get_fields(), level_count, weights)) {
+      measure_variant({*other_digits, base.form.block_bits});
     }
   }
-  try_form({best.digits, best.block_bits, false});
-  return best;
+  combine_variants(&SplineForm::digits);
+}
+
+const SplineOptions::Option* SplineOptions::find_cheapest(unsigned level_count) const {
+  const auto rank_option = [&](const Option& option) {
+    return std::pair(option.usage.flight_count > level_count + 1, weights_.ignore_flights().weigh_usage(option.usage));
+  };
+  const Option& best = *std::ranges::min_element(options_, {}, rank_option);
+  return rank_option(best).first ? nullptr : &best;
+}
+
+std::optional<uint64_t> SplineOptions::weigh_levels(unsigned level_count) const {
+  const Option* option = find_cheapest(level_count);
+  if (option == nullptr) {
+    return std::nullopt;
+  }
+  GateUsage usage = option->usage;
+  usage.flight_count = level_count;
+  return weights_.weigh_usage(usage, kNominalSplineLevelCount);
+}
+
+unsigned choose_spline_level_count(std::span<const ParallelSpline> gates) {
+  using Cost = unsigned __int128;
+  std::pair<Cost, unsigned> best{~Cost{0}, kMaxSplineLevelCount};
+  for (unsigned level_count = 1; level_count <= kMaxSplineLevelCount; ++level_count) {
+    Cost total = 0;
+    const bool is_feasible = std::ranges::all_of(gates, [&](const ParallelSpline& gate) {
+      const std::optional<uint64_t> cost = gate.options.weigh_levels(level_count);
+      total += Cost{cost.value_or(0)} * gate.block_count;
+      return cost.has_value();
+    });
+    if (is_feasible) {
+      best = std::min(best, {total, level_count});
+    }
+  }
+  return best.second;
+}
+
+SplineForm choose_spline_form(const SplineGateDescription& description, const CostWeights& weights) {
+  const ParallelSpline gate{SplineOptions(description, weights)};
+  return gate.options.choose_form(choose_spline_level_count({&gate, 1}));
 }
 
 // A single level of carries grows with the square of its positions.

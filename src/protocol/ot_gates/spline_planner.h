@@ -12,6 +12,37 @@ inline constexpr unsigned kNominalSplineLevelCount = 5;
 std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, unsigned level_count,
                                                  const CostWeights& weights);
 
+// The feasible forms of one gate, with their costs.
+class SplineOptions {
+ public:
+  SplineOptions(const SplineGateDescription& description, const CostWeights& weights);
+
+  // Per element, of the cheapest form within `level_count` levels, if the gate pays for that many. Nothing if there is
+  // no such form.
+  std::optional<uint64_t> weigh_levels(unsigned level_count) const;
+  // Requires such a form.
+  SplineForm choose_form(unsigned level_count) const { return find_cheapest(level_count)->form; }
+
+ private:
+  struct Option {
+    SplineForm form;
+    GateUsage usage;
+  };
+
+  const Option* find_cheapest(unsigned level_count) const;
+
+  CostWeights weights_;
+  std::vector<Option> options_;
+};
+
+// Gates that run in the same flights, of which the longest delays the scan.
+struct ParallelSpline {
+  SplineOptions options;
+  size_t block_count = 1;
+};
+unsigned choose_spline_level_count(std::span<const ParallelSpline> gates);
+
+// For a gate by itself.
 SplineForm choose_spline_form(const SplineGateDescription& description, const CostWeights& weights);
 
 // An upper bound on OtGate::get_memory_bytes() in any form.

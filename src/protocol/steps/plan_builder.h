@@ -25,6 +25,7 @@ class PlanBuilder {
   // Each step has a form for either word type. See visit_word_type().
   unsigned get_word_bits() const { return plan_->word_bits; }
   const GateBackend& get_backend() const { return backend_; }
+  const CostModel& get_cost_model() const { return cost_model_; }
   // For gates of the current node that run in the same flights, on `element_count` elements in total.
   CostWeights get_weights(size_t element_count) const { return cost_model_.get_weights(node_index_, element_count); }
   CostWeights get_weights(const Expression& input) const { return get_weights(input.shape.get_element_count()); }
