@@ -43,7 +43,10 @@ class BundleSource {
   // ends the session.
   virtual bool can_abort_work() const = 0;
 
-  // Precedes the mask's orders, which wait for its end. May call `on_prepared` inside this call.
+  // If SuppliedModel::shares_digests(), both servers must then agree on whether the version has an unreleased mask.
+  virtual void announce_weight_mask(const WeightMask& /*mask*/) {}
+  // Follows the announcement, and precedes the mask's orders, which wait for its end. May call `on_prepared` inside
+  // this call.
   virtual Status prepare_weight_mask(const WeightMask& mask, Duration pacing_duration, Task on_prepared) = 0;
   // Does nothing unless `due_time` is earlier than that of the mask's preparation.
   virtual void advance_due_time(WeightMaskId mask_id, TimePoint due_time) = 0;

@@ -148,6 +148,10 @@ add_mutant(reused_bootstrap_secret CrashInEvery "single use" supply/two_party_so
 add_mutant(reused_tree_roots CrashInEvery "single use" supply/two_party_source/pad_job.cc "random.generate_seed()" "Seed{}")
 add_mutant(reused_tile_secret CrashInEvery "single use" supply/two_party_source/triple_jobs.cc
            "kRole1, random)" "kRole1, ${constant_random})")
+add_mutant(early_mask_closing OneExchangeOfDigests "recovery|isolation" server/session/weight_mask_registry.cc
+           " && !holds_digests" "")
+add_mutant(early_share_check AFlippedHighBitOfAShare "exact" server/session/session_model.cc "--check->reader_count == 0"
+           "--check->reader_count == 1")
 add_mutant(unchecked_ots seeds "single use" supply/two_party_source/two_party_source.cc
            "order.pads == Progress::kComplete" "order.pads != Progress::kWaiting")
 # This second protection would abort the mutant before the checker sees the violation.

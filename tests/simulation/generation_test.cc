@@ -134,6 +134,29 @@ TEST_F(GenerationTest, MemoryLimitHoldsWhileAVersionIsReplacedUnderOverload) {
   EXPECT_GT(finish_simulation().succeeded_count, 8);
 }
 
+// A slow ledger delays each mask's proposal beyond the end of the previous mask's scan.
+TEST_F(GenerationTest, OneExchangeOfDigestsServesAllMasksOfAVersion) {
+  scenario_.server.scans_per_weight_mask = 1;
+  scenario_.server.pool_bundle_count = 1;
+  scenario_.max_task_duration = 20us;
+  scenario_.peer_link = {.delay = 1ms};
+  scenario_.max_sync_duration = 100ms;
+  start_simulation();
+  size_t digest_frame_count = 0;
+  simulation_->get_environment().edit_payload = [&](const std::string&, const std::string& header, MutableBytes) {
+    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
+    const auto* job = frame.is_ok() ? std::get_if<pipeline::JobId>(&frame->flow) : nullptr;
+    digest_frame_count += job != nullptr && job->kind == pipeline::JobKind::kDigests ? 1 : 0;
+  };
+  offer_load(1, 20s, 20s);
+  simulation_->run_for(5s);
+  simulation_->get_environment().edit_payload = nullptr;
+  require_promise(
+      promise::kRecovery, count_successes() == 20 && digest_frame_count == 0,
+      fmt::format("{} of 20 scans succeeded, with {} frames of digests", count_successes(), digest_frame_count));
+  finish_simulation();
+}
+
 TEST_F(GenerationTest, ServersInDifferentModesStartNoSession) {
   scenario_.dealer_count = 2;
   start_simulation();

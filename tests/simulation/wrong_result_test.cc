@@ -162,10 +162,14 @@ TEST_F(SimulationTest, AFlippedBitInMaskedWeightsOrInALoadedShareCostsOnlyASessi
 }
 
 // F covers only the low words, and the digests read the shares until their job ends.
-TEST_F(SimulationTest, AFlippedHighBitOfAShareAfterItsOpeningCostsOnlyASession) {
+TEST_F(SimulationTest, AFlippedHighBitOfAShareAfterItsCheckGivesNoWrongResult) {
+  const google::protobuf::LogSilencer silencer;
   scenario_.dealer_count = 0;
-  scenario_.model_kind = ModelKind::kLargeResidual;
-  scenario_.server.scans_per_weight_mask = 2;
+  // F then arrives long before the digests reach the last layer.
+  scenario_.model_kind = ModelKind::kScaledResNet;
+  scenario_.worker_thread_count = 4;
+  scenario_.max_task_duration = 1ms;
+  scenario_.peer_link = {};
   scenario_.server.pool_bundle_count = 1;
   start_simulation();
   for (const size_t index : {0, 1}) {
@@ -174,19 +178,21 @@ TEST_F(SimulationTest, AFlippedHighBitOfAShareAfterItsOpeningCostsOnlyASession) 
   const auto model =
       get_node(0).process->server->get_model_store().get_shares().list_loaded_models().at(0)->party_model;
   const RingArray& words = model->get_shares()[model->get_plan().weight_layers.back().node_index].high_weights;
-  size_t digest_count = 0;
-  simulation_->get_environment().edit_payload = [&](const std::string& sender, const std::string& header,
-                                                    MutableBytes) {
-    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
-    const auto* job = frame.is_ok() ? std::get_if<pipeline::JobId>(&frame->flow) : nullptr;
-    if (sender == "pair0-party0" && job != nullptr && job->kind == pipeline::JobKind::kDigests && ++digest_count == 1) {
+  bool is_flipped = false;
+  transport::testing::SimulatedInternet& internet = simulation_->get_environment().internet;
+  // The leader sends its digest of F as soon as it has checked its share.
+  internet.set_message_observer([&](const auto& sender, const auto& receiver, transport::Message& message) {
+    if (wire::PeerMessage parsed; sender.name == "pair0-party0" && receiver.role == identity::Role::kServer &&
+                                  parsed.ParseFromString(message.header) && parsed.has_weight_digest() &&
+                                  !std::exchange(is_flipped, true)) {
       const_cast<uint32_t&>(words[0]) ^= 1;
     }
-  };
-  offer_load(1, 6s, 60s);
-  EXPECT_TRUE(simulation_->run_until([&] { return count_successes() == 6; }, 60s));
-  simulation_->get_environment().edit_payload = nullptr;
-  EXPECT_FALSE(model->has_intact_weights());
+  });
+  simulation_->start_fault({.kind = FaultKind::kConnectionReset});
+  offer_load(1, 4s, 60s);
+  EXPECT_TRUE(simulation_->run_until([&] { return count_successes() == 4; }, 60s));
+  internet.set_message_observer(nullptr);
+  EXPECT_TRUE(is_flipped);
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 

@@ -238,14 +238,23 @@ Status Follower::handle_proposal(const wire::PeerProposal& proposal) {
 Status Follower::accept_weight_mask(LedgerRecord record) {
   const WeightMaskId mask_id = record.weight_mask_id;
   TWINFER_ASSIGN_OR_RETURN(const auto model, find_entry(models_, record.version_id, "model version"));
-  const auto byte_count = std::make_shared<const size_t>(model->second->get_mask_memory_bytes());
-  mask_byte_counts_.push_back(byte_count);
+  const auto count_memory = [this](size_t byte_count) {
+    auto count = std::make_shared<const size_t>(byte_count);
+    mask_byte_counts_.push_back(count);
+    return count;
+  };
+  const size_t shared_bytes = model->second->get_shared_mask_memory_bytes();
+  const auto earlier = std::ranges::find(
+      masks_, record.version_id, [](const auto& entry) { return entry.second.mask.model->served->version->id; });
+  MaskState state{
+      .byte_count = count_memory(model->second->get_mask_memory_bytes() - shared_bytes),
+      .shared_byte_count = earlier == masks_.end() ? count_memory(shared_bytes) : earlier->second.shared_byte_count};
   TWINFER_RETURN_IF_ERROR(check_memory());
-  TWINFER_ASSIGN_OR_RETURN(WeightMask mask, announce_weight_mask(session_, mask_id, model->second));
-  masks_.emplace(mask_id, MaskState{.mask = mask, .byte_count = byte_count});
-  return session_.record_log.accept_record(std::move(record), [this, mask = std::move(mask), byte_count] {
-    const auto keep_counted = [byte_count] {};
-    return open_weight_mask(session_, mask, keep_counted, keep_counted);
+  TWINFER_ASSIGN_OR_RETURN(state.mask, announce_weight_mask(session_, mask_id, model->second));
+  masks_.emplace(mask_id, state);
+  return session_.record_log.accept_record(std::move(record), [this, state] {
+    const auto keep_counted = [counts = std::array{state.byte_count, state.shared_byte_count}] {};
+    return open_weight_mask(session_, state.mask, keep_counted, keep_counted);
   });
 }
 

@@ -24,6 +24,7 @@ class Follower final : public SessionRole {
     WeightMask mask;
     size_t consumed_count = 0;
     std::shared_ptr<const size_t> byte_count;
+    std::shared_ptr<const size_t> shared_byte_count;  // Of the digests of all masks of the version.
   };
   struct Slot {
     WeightMaskId weight_mask_id;

@@ -27,6 +27,7 @@ Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMas
   SeedRecorder(session.server, session.id).record_seed(mask.seed.bytes);
   TWINFER_RETURN_IF_ERROR(session.engine.announce_weight_mask(id, mask.model->tiled, mask.seed));
   session.weight_verifier.announce_weight_mask(id);
+  session.source.announce_weight_mask(mask);
   return mask;
 }
 

@@ -20,7 +20,11 @@ Status WeightMaskRegistry::cover_orders(size_t order_count) {
   const size_t scans_per_mask = session_.server.config.scans_per_weight_mask;
   size_t covered_count = count_covered_orders();
   const size_t needed_count = order_count + std::min(kMaskLookaheadCount, scans_per_mask / 8);
-  while (covered_count < needed_count && memory_.get_free_bytes() >= model_->get_minimum_memory_bytes()) {
+  const auto has_memory = [this] {
+    return memory_.get_free_bytes() >=
+           model_->get_minimum_memory_bytes() - (masks_.empty() ? 0 : model_->get_shared_mask_memory_bytes());
+  };
+  while (covered_count < needed_count && has_memory()) {
     TWINFER_RETURN_IF_ERROR(propose_weight_mask());
     covered_count += scans_per_mask;
   }
@@ -30,13 +34,20 @@ Status WeightMaskRegistry::cover_orders(size_t order_count) {
 Status WeightMaskRegistry::propose_weight_mask() {
   TWINFER_ASSIGN_OR_RETURN(WeightMask mask,
                            announce_weight_mask(session_, WeightMaskId::generate(session_.server.random), model_));
-  MaskState& state = masks_.emplace_back(
-      MaskState{.mask = std::move(mask), .reservation = memory_.reserve_on_both(model_->get_mask_memory_bytes())});
+  const size_t shared_bytes = model_->get_shared_mask_memory_bytes();
+  MaskState& state = masks_.emplace_back(MaskState{
+      .mask = std::move(mask),
+      .reservation = memory_.reserve_on_both(model_->get_mask_memory_bytes() - shared_bytes),
+      .shared_reservation = masks_.empty()
+                                ? std::make_shared<MemoryBudget::Reservation>(memory_.reserve_on_both(shared_bytes))
+                                : masks_.back().shared_reservation});
   LedgerRecord record;
   record.kind = RecordKind::kWeightMask;
   record.version_id = model_->served->version->id;
   record.weight_mask_id = state.mask.id;
   session_.record_log.propose_record(std::move(record), {}, [this, &state] {
+    state.is_committed = true;
+    close_finished_masks();
     return open_weight_mask(session_, state.mask, bind_mask_event(state.mask.id, &MaskState::is_opened),
                             bind_mask_event(state.mask.id, &MaskState::is_prepared));
   });
@@ -85,10 +96,18 @@ void WeightMaskRegistry::advance_due_times(TimePoint due_time, Duration delay_pe
 }
 
 void WeightMaskRegistry::finish_scans(WeightMaskId mask_id, size_t scan_count) {
-  const auto mask = find_weight_mask(mask_id);
-  mask->finished_count += scan_count;
-  if (mask->finished_count == session_.server.config.scans_per_weight_mask) {
-    close_weight_mask(mask);
+  find_weight_mask(mask_id)->finished_count += scan_count;
+  close_finished_masks();
+}
+
+void WeightMaskRegistry::close_finished_masks() {
+  for (auto next = masks_.begin(); next != masks_.end();) {
+    const auto mask = next++;
+    // The message would overtake the next mask's proposal, and the follower would then expect new digests.
+    const bool holds_digests = model_->shares_digests() && next != masks_.end() && !next->is_committed;
+    if (mask->finished_count == session_.server.config.scans_per_weight_mask && !holds_digests) {
+      close_weight_mask(mask);
+    }
   }
 }
 

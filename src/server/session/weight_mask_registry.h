@@ -13,7 +13,9 @@ class WeightMaskRegistry {
   struct MaskState {
     WeightMask mask;
     MemoryBudget::Reservation reservation;
-    bool is_prepared = false;  // Committed, and prepared by the source.
+    std::shared_ptr<const MemoryBudget::Reservation> shared_reservation;  // For the digests of all masks.
+    bool is_committed = false;
+    bool is_prepared = false;  // By the source.
     bool is_opened = false;
     size_t assigned_count = 0;  // Slots, running scans and finished scans.
     size_t finished_count = 0;
@@ -41,6 +43,7 @@ class WeightMaskRegistry {
   Status propose_weight_mask();
   std::list<MaskState>::iterator find_weight_mask(WeightMaskId mask_id);
   Task bind_mask_event(WeightMaskId mask_id, bool MaskState::*flag);
+  void close_finished_masks();
   void close_weight_mask(std::list<MaskState>::iterator mask);
 
   const SessionContext& session_;

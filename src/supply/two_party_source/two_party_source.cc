@@ -65,22 +65,46 @@ class TwoPartySource final : public BundleSource {
   std::string explain_shortage() const override { return "the pair generates less than the demand"; }
   bool can_abort_work() const override { return false; }
 
+  void announce_weight_mask(const WeightMask& weight_mask) override {
+    const ModelVersionId version_id = weight_mask.model->served->version->id;
+    const auto earlier =
+        std::ranges::find(masks_, version_id, [](const auto& entry) { return entry.second->version_id; });
+    masks_.insert_or_assign(weight_mask.id, weight_mask.model->shares_digests() && earlier != masks_.end()
+                                                ? earlier->second
+                                                : std::make_shared<Mask>(Mask{version_id, weight_mask.id}));
+  }
   Status prepare_weight_mask(const WeightMask& weight_mask, Duration pacing_duration, Task on_prepared) override {
-    const auto mask = std::make_shared<Mask>();
-    masks_.insert_or_assign(weight_mask.id, mask);
+    const auto entry = masks_.find(weight_mask.id);
+    if (entry == masks_.end()) {
+      return make_error(ErrorCode::kProtocolViolation, "weight mask {} is closed before its record is committed",
+                        weight_mask.id.to_hex());
+    }
+    const std::shared_ptr<Mask> mask = entry->second;
+    if (mask->digests != nullptr) {
+      on_prepared();
+      return {};
+    }
+    mask->callbacks.push_back(std::move(on_prepared));
+    if (mask->first_id != weight_mask.id) {
+      return {};
+    }
     const auto public_seed = lattice::derive_public_seed(model::view_as_bytes(context_.nonces[0]),
                                                          model::view_as_bytes(context_.nonces[1]), weight_mask.id);
     const auto job = std::make_shared<DigestJob>(weight_mask.model->generation->triples, public_seed, weight_mask.seed,
                                                  context_.random, weight_mask.model->served->party_model);
     run_job({JobKind::kDigests, weight_mask.id.bytes}, get_party_index(context_.party), job,
-            context_.loop.get_time() + pacing_duration, [mask, job, on_prepared = std::move(on_prepared)]() mutable {
+            context_.loop.get_time() + pacing_duration, [mask, job] {
               mask->digests = job->get_mask();
-              on_prepared();
+              for (Task& callback : std::exchange(mask->callbacks, {})) {
+                callback();
+              }
             });
     return {};
   }
   void advance_due_time(WeightMaskId mask_id, TimePoint due_time) override {
-    context_.engine.advance_job_due_time({JobKind::kDigests, mask_id.bytes}, due_time);
+    if (const auto entry = masks_.find(mask_id); entry != masks_.end()) {
+      context_.engine.advance_job_due_time({JobKind::kDigests, entry->second->first_id.bytes}, due_time);
+    }
   }
   void release_weight_mask(WeightMaskId mask_id) override {
     if (auto mask = masks_.extract(mask_id)) {
@@ -132,8 +156,12 @@ class TwoPartySource final : public BundleSource {
 
  private:
   enum class Progress { kWaiting, kRunning, kComplete };
+  // Of one weight mask, or of several that share their digests.
   struct Mask {
-    std::shared_ptr<const DigestedMask> digests;  // Null until the mask's job is complete.
+    ModelVersionId version_id;
+    WeightMaskId first_id;                        // Names the job, and selects its public polynomials.
+    std::shared_ptr<const DigestedMask> digests;  // Null until the job is complete.
+    std::vector<Task> callbacks;                  // For the job's end.
   };
   struct Order {
     BundleId id;

@@ -55,6 +55,7 @@ class SourcePair {
   void prepare_masks() {
     size_t prepared_count = 0;
     for (const size_t index : {0, 1}) {
+      sources[index]->announce_weight_mask(masks[index]);
       EXPECT_TRUE(sources[index]->prepare_weight_mask(masks[index], {}, [&] { ++prepared_count; }).is_ok());
     }
     EXPECT_TRUE(engines.run_until([&] { return prepared_count == 2; }));
