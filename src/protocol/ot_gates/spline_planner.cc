@@ -15,11 +15,6 @@ constexpr unsigned kMaxWindowDigitBits = 7;
 constexpr unsigned kMaxHalvedWidth = 3;
 constexpr unsigned kMaxBlockBits = 4;
 
-// One block of pads fits a chunk.
-bool is_feasible(const OtGateCost& cost) {
-  return cost.max_pad_bits <= kMaxPadBits && std::ranges::max(cost.stored_bits) * kPlaneBytes <= kMaxChunkBytes;
-}
-
 std::vector<WindowDigits> list_window_digits(const WindowFields& fields, unsigned level_count) {
   if (level_count == 1) {
     return {{.level_count = 1}};
@@ -53,7 +48,7 @@ std::vector<WindowCandidate> measure_window_digits(const WindowFields& fields, u
                               false);
       return builder.get_input();
     });
-    if (is_feasible(cost)) {
+    if (cost.is_feasible()) {
       candidates.push_back({digits, cost.get_usage()});
     }
   }
@@ -76,8 +71,8 @@ std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, uns
   return best == entry->second.end() ? std::nullopt : std::optional(best->digits);
 }
 
-// The three choices have independent costs. Three levels of carries, the most blocks and the extension fit every
-// spline.
+// The blocks, the extension and the carries have independent bits, so each is chosen with the best of the others. Three
+// levels of carries, the most blocks and the extension fit every spline.
 SplineForm choose_spline_form(const SplineGateDescription& description, const CostWeights& weights) {
   SplineForm best{choose_window_digits(description.get_fields(), kMaxWindowLevelCount, weights).value()};
   uint64_t best_cost = UINT64_MAX;
@@ -85,22 +80,23 @@ SplineForm choose_spline_form(const SplineGateDescription& description, const Co
     const OtGateCost cost =
         count_ot_gate_cost([&](OtGateBuilder& builder) { return description.describe_gate(builder, form); },
                            description.get_input_count());
-    if (is_feasible(cost) && weights.weigh_usage(cost.get_usage()) < best_cost) {
+    const uint64_t weighted_cost = weights.weigh_usage(cost.get_usage(), kNominalSplineLevelCount + 1);
+    if (cost.is_feasible() && weighted_cost < best_cost) {
       best = form;
-      best_cost = weights.weigh_usage(cost.get_usage());
+      best_cost = weighted_cost;
     }
   };
   for (unsigned block_bits = 0; block_bits <= kMaxBlockBits && block_bits < description.get_index_bits();
        ++block_bits) {
     try_form({best.digits, block_bits});
   }
-  try_form({best.digits, best.block_bits, false});
-  for (unsigned level_count = 1; level_count < kMaxWindowLevelCount; ++level_count) {
+  for (unsigned level_count = kMaxWindowLevelCount - 1; level_count > 0; --level_count) {
     if (const std::optional<WindowDigits> digits =
             choose_window_digits(description.get_fields(), level_count, weights)) {
-      try_form({*digits, best.block_bits, best.has_extension});
+      try_form({*digits, best.block_bits});
     }
   }
+  try_form({best.digits, best.block_bits, false});
   return best;
 }
 
