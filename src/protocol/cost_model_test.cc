@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "model/testing/test_models.h"
 #include "protocol/plan_memory.h"
 #include "protocol/testing/lazy_evaluation.h"
@@ -9,7 +11,8 @@
 namespace twinfer::protocol {
 namespace {
 
-constexpr LinkProfile kNoDelay{.round_trip_ms = 0};
+// No gate is short, and none below 80,000 elements is long.
+constexpr LinkProfile kNoTarget{.latency_target_ms = UINT32_MAX};
 // Every flight that a gate can save is worth its bits.
 constexpr LinkProfile kLongestDelay{UINT32_MAX, UINT32_MAX, 0};
 constexpr LinkProfile kSlowest{30, 0, 0};
@@ -35,20 +38,41 @@ model::Program create_branches(uint32_t channel_count, const std::vector<size_t>
   return program;
 }
 
-size_t count_saved_flights(const model::Program& program, const LinkProfile& link = {}) {
-  return compute_cost(program, Mode::kPair, kNoDelay).flight_count -
-         compute_cost(program, Mode::kPair, link).flight_count;
+// Against gates of three flights. Negative with long gates.
+int64_t count_saved_flights(const model::Program& program, const LinkProfile& link = {}) {
+  const int64_t gate_count = std::ssize(program.nodes) - 2;
+  const int64_t other_flight_count = compute_cost(create_branches(8, {1}), Mode::kPair, kNoTarget).flight_count - 3;
+  return other_flight_count + 3 * gate_count - compute_cost(program, Mode::kPair, link).flight_count;
 }
 
 TEST(CostModelTest, ShortGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarget) {
-  EXPECT_EQ(count_saved_flights(create_branches(8, {27})), 27U);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27})), 27);
   const model::Program large = create_branches(100, {27});
-  EXPECT_EQ(count_saved_flights(large), 0U);
-  EXPECT_EQ(count_saved_flights(large, {.round_trip_ms = 100}), 27U);
-  EXPECT_EQ(count_saved_flights(large, {.bandwidth_mbit_s = 10'000}), 27U);
-  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 27U);
-  EXPECT_EQ(count_saved_flights(create_branches(100, {60})), 60U);
-  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.bandwidth_mbit_s = 100}), 0U);
+  EXPECT_EQ(count_saved_flights(large), 0);
+  EXPECT_EQ(count_saved_flights(large, {.round_trip_ms = 100}), 27);
+  EXPECT_EQ(count_saved_flights(large, {.bandwidth_mbit_s = 10'000}), 27);
+  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 27);
+  EXPECT_EQ(count_saved_flights(create_branches(100, {60})), 60);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.bandwidth_mbit_s = 100}), 0);
+}
+
+TEST(CostModelTest, LongGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarget) {
+  const model::Program large = create_branches(400, {27});
+  EXPECT_EQ(count_saved_flights(large), -54);
+  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 0);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), kNoTarget), 0);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.round_trip_ms = 0}), -54);
+}
+
+// A long gate has five flights, so 16 of them fit beside 27 others.
+TEST(CostModelTest, LongGatesBesideTheCriticalPathAddNoFlight) {
+  const Cost single = compute_cost(create_branches(8, {27}), Mode::kPair, kNoTarget);
+  const auto count_bytes_per_gate = [&](size_t gate_count) {
+    const Cost cost = compute_cost(create_branches(8, {27, gate_count}), Mode::kPair, kNoTarget);
+    EXPECT_EQ(cost.flight_count, single.flight_count);
+    return (cost.peer_bytes - single.peer_bytes) / gate_count;
+  };
+  EXPECT_LT(count_bytes_per_gate(16), count_bytes_per_gate(17));
 }
 
 TEST(CostModelTest, ParallelGatesShareTheCostOfAFlight) {
@@ -59,6 +83,31 @@ TEST(CostModelTest, ParallelGatesShareTheCostOfAFlight) {
   EXPECT_EQ(get_flight_weight({27, 27, 27}), get_flight_weight({27}) / 3);
   EXPECT_EQ(get_flight_weight({27, 5}), get_flight_weight({27}));
   EXPECT_EQ(get_flight_weight({5, 27}), 0U);
+}
+
+// By itself, each table would take a level of blocks up to another size of the tensor.
+TEST(CostModelTest, ParallelSplinesTakeTheSameFlights) {
+  std::set<uint32_t> flight_counts;
+  for (const uint32_t channel_count : {1, 4, 8, 16, 32, 64, 128, 256}) {
+    const ring::Shape shape{16, 16, channel_count};
+    model::Program program{{{"input", model::Input{}, {}, shape}}};
+    for (const uint32_t index_bits : {5, 7}) {
+      model::Spline spline{.input_bits = 30, .shift = 10, .fraction_bits = 6, .range_bits = 14};
+      for (int32_t index = 0; index < 1 << index_bits; ++index) {
+        spline.intercepts.push_back(index * index);
+        spline.slopes.push_back(2 * index + 1);
+      }
+      program.nodes.push_back({"spline", spline, {0}, shape});
+    }
+    program.nodes.push_back({"sum", model::WeightedSum{{1, 1}}, {1, 2}, shape});
+    program.nodes.push_back({"pixel", model::SumPool{}, {3}, {1, 1, channel_count}});
+    program.outputs = {{4, 32}};
+    const std::vector<Cost> costs =
+        (*create_plan(program, Mode::kPair, SIZE_MAX, {.latency_target_ms = 0}))->node_costs;
+    EXPECT_EQ(costs[1].flight_count, costs[2].flight_count) << channel_count;
+    flight_counts.insert(costs[1].flight_count);
+  }
+  EXPECT_GE(flight_counts.size(), 3U);
 }
 
 TEST(CostModelTest, AFasterLinkTradesOnlineBytesForSmallerBundles) {
@@ -104,6 +153,22 @@ TEST_P(ExtremeLinkTest, WidestLegalGatesHaveAPlanWithinTheMemoryBound) {
            {"pooled relu", model::Requantize{31, shift, activation_bits}, {2}, shape},
            {"pool", model::MaxPool{model::testing::make_window(3, 2, 1), 0, activation_bits}, {3}, {4, 4, 1}}},
           {{4, 32}}};
+      EXPECT_LE((*create_plan(program, mode, SIZE_MAX, link))->memory_bytes, bound_plan_memory(program).total_bytes);
+    }
+  }
+}
+
+TEST_P(ExtremeLinkTest, WideGatesHaveAPlanWithinTheMemoryBound) {
+  const auto [mode, link] = GetParam();
+  const ring::Shape shape{8, 8, 1};
+  for (const uint32_t input_bits : {33U, 44U, model::kMaxWideRingBits}) {
+    for (const auto& [shift, activation_bits] : {std::pair{1U, 1U}, {14U, 16U}, {1U, 29U}, {input_bits - 4, 1U}}) {
+      const model::Requantize requantize{input_bits, shift, activation_bits, -1};
+      const model::Program program{
+          {{"input", model::Input{}, {}, shape}, {"first", requantize, {0}, shape}, {"second", requantize, {1}, shape}},
+          {{2, 32}},
+          model::Conversion::kTable,
+          64};
       EXPECT_LE((*create_plan(program, mode, SIZE_MAX, link))->memory_bytes, bound_plan_memory(program).total_bytes);
     }
   }

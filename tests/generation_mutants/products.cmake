@@ -8,7 +8,7 @@ add_test_mutant(salt_without_bundle protocol AGuessedSeedGivesNoMask ${scalar_tr
 # No message repeats, and the pad that a receiver lacks is independent of its own.
 add_test_mutant(repeated_tree_message protocol AnotherCopyOfATreeHasOtherMessages protocol/triples/punctured_tree.cc
                 "index * sizeof(nodes)" "0")
-add_test_mutant(one_pad_per_choice protocol ReceiverSeesUniformBits protocol/triples/plain_ots.cc
+add_test_mutant(one_pad_per_choice protocol SquareReceiverSeesUniformBits protocol/triples/plain_ots.cc
                 "pad_index * pad_bits + first_bit" "first_bit")
 
 # An exchange runs once, on OTs that it erases.
@@ -22,3 +22,9 @@ add_test_mutant(one_mask_for_all_products pipeline FactorsLeaveOnlyUnderFreshMas
                 "builder.allocate_gate_index()" "UINT32_MAX")
 add_test_mutant(unmasked_factor_padding pipeline FactorsLeaveOnlyUnderFreshMasks protocol/steps/product_step.cc
                 "padding_count > 0" "false")
+
+# The same for a matrix triple, which also has secrets of its own.
+set(matrix_triples supply/two_party_source/matrix_triples.cc)
+add_test_mutant(reused_matrix_secrets supply EachHeadOfEachBundleHasFresh ${matrix_triples} " random_(random.generate_seed())" " random_(Seed{})")
+add_test_mutant(reused_matrix_mask supply EachHeadOfEachBundleHasFresh ${matrix_triples} "prg_(random.generate_seed())" "prg_(Seed{})")
+add_test_mutant(one_mask_for_all_heads supply EachHeadOfEachBundleHasFresh ${matrix_triples} "{static_cast<uint32_t>(head_index), 0}" "{}")

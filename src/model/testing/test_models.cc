@@ -254,8 +254,10 @@ CompiledModel build_product_model(uint64_t seed, uint32_t image_size) {
   ModelBuilder builder(seed, {image_size, image_size, 1});
   const auto requantize = [&](TensorIndex input) { return builder.add_requantize(input, kActivationBits, -32); };
   const auto sum_pixels = [&](TensorIndex input) { return builder.add_sum_pool(input, make_window(image_size)); };
-  TensorIndex tensor = requantize(builder.add_convolution(0, kChannelCount, make_window(3, 1, 1)));
-  const TensorIndex scales = requantize(builder.add_fully_connected(sum_pixels(tensor), kChannelCount));
+  TensorIndex tensor =
+      builder.add_spline(builder.add_convolution(0, kChannelCount, make_window(3, 1, 1)), /*is_rectifier=*/true);
+  const TensorIndex scales =
+      builder.add_spline(builder.add_fully_connected(sum_pixels(tensor), kChannelCount), /*is_rectifier=*/false);
   tensor = requantize(builder.add_product(Product::Kind::kBroadcast, {tensor, scales}));
   const TensorIndex norms = requantize(builder.add_product(Product::Kind::kSumOfSquares, {tensor}));
   tensor = requantize(builder.add_product(Product::Kind::kBroadcast, {tensor, norms}));
@@ -264,6 +266,13 @@ CompiledModel build_product_model(uint64_t seed, uint32_t image_size) {
   std::swap(transposition.axes[0], transposition.axes[1]);
   tensor =
       builder.add_weighted_sum({tensor, builder.add_gather(tensor, transposition, builder.get_shape(tensor))}, {1, 3});
+  // Each row is a head that attends to its own pixels.
+  Gather keys = make_gather(builder.get_shape(tensor), list_indexes(image_size), list_indexes(image_size),
+                            list_indexes(kChannelCount));
+  std::swap(keys.axes[1], keys.axes[2]);
+  const TensorIndex weights = requantize(builder.add_product(
+      Product::Kind::kMatrix, {tensor, builder.add_gather(tensor, keys, {image_size, kChannelCount, image_size})}));
+  tensor = requantize(builder.add_product(Product::Kind::kMatrix, {weights, tensor}));
   tensor = builder.add_fully_connected(sum_pixels(tensor), 3);
   return set_clips(std::move(builder).build_model("products", {tensor}), true);
 }
