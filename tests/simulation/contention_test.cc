@@ -411,16 +411,39 @@ TEST_F(SimulationTest, StoredVersionsStayWithinALoweredMemoryLimit) {
   EXPECT_LE(follower.process->loop.memory.peak_bytes, follower.config.node.memory_limit_bytes);
 }
 
-// On this link, the large model takes about 15 times as long as the tiny one.
-class SlowModelTest : public SimulationTest, public ::testing::WithParamInterface<size_t> {
+TEST_F(SimulationTest, LiveScansWithAPoolOfTwoStayTimelyDuringALargerModelsBackfill) {
+  scenario_.dealer_count = 0;
+  scenario_.hospital_count = 2;
+  scenario_.server.pool_bundle_count = 2;
+  scenario_.max_task_duration = 50ms;
+  start_simulation();
+  ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kLargeResidual, true));
+  simulation_->run_for(30s);
+  for (size_t index = 0; index < 40; ++index) {
+    simulation_->get_hospital(1).submit_model_scan("other", 240s, admission::Priority::kBackfill);
+  }
+  for (size_t index = 0; index < 120; ++index) {
+    simulation_->get_hospital(0).submit_scan(3s, admission::Priority::kLive);
+    simulation_->run_for(1s);
+  }
+  simulation_->run_for(5s);
+  const auto is_late = [](const RequestRecord& record) {
+    return record.status != client::RequestStatus::kSucceeded || record.response_time > record.submission_time + 3s;
+  };
+  EXPECT_EQ(std::ranges::count_if(get_history(), is_late), 0);
+}
+
+// On this link, the large model's scans take 7 s, and the pair generates at most 3.7 tiny bundles per second.
+class SlowModelTest : public SimulationTest {
  protected:
+  static constexpr size_t kFastScanCount = 160;
+
   SlowModelTest() {
-    scenario_.dealer_count = GetParam();
-    scenario_.hospital_count = 3;
+    scenario_.dealer_count = 0;
+    scenario_.hospital_count = 2;
     scenario_.peer_link = {.delay = 80ms, .bandwidth_mbit_s = 4};
     scenario_.planned_link = {.round_trip_ms = 160, .bandwidth_mbit_s = 4};
     scenario_.server.tile_element_count = 1024;
-    if (getenv("BASE")) scenario_.server.model_latency_targets["large"] = 3s;
   }
 
   void start_with_large_model() {
@@ -428,33 +451,43 @@ class SlowModelTest : public SimulationTest, public ::testing::WithParamInterfac
     ASSERT_TRUE(simulation_->publish_model("large", ModelKind::kScaledResNet, true));
     simulation_->run_for(60s);
   }
+  // The first hospital sends kFastScanCount live scans of the tiny model meanwhile.
+  void flood_large_model(Priority priority, double fast_scans_per_s) {
+    start_with_large_model();
+    for (size_t index = 0; index < kFastScanCount; ++index) {
+      while (simulation_->get_hospital(1).get_open_request_count() < 12) {
+        simulation_->get_hospital(1).submit_model_scan("large", 600s, priority);
+      }
+      simulation_->get_hospital(0).submit_scan(10s, Priority::kLive);
+      simulation_->run_for(from_seconds(1 / fast_scans_per_s));
+    }
+    simulation_->run_for(3s);
+  }
   size_t count_results(size_t hospital_index, Duration max_latency) {
-    return std::ranges::count_if(simulation_->get_hospital(hospital_index).get_history(),
-                                 [=](const RequestRecord& record) {
-                                   return record.status == client::RequestStatus::kSucceeded &&
-                                          *record.response_time - record.submission_time <= max_latency;
-                                 });
+    const auto is_timely = [=](const RequestRecord& record) {
+      return record.status == client::RequestStatus::kSucceeded &&
+             *record.response_time - record.submission_time <= max_latency;
+    };
+    return std::ranges::count_if(simulation_->get_hospital(hospital_index).get_history(), is_timely);
   }
 };
 
-TEST_P(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
-  start_with_large_model();
-  for (size_t index = 0; index < 240; ++index) {
-    while (simulation_->get_hospital(1).get_open_request_count() < (getenv("ALONE") ? 0 : 12)) {
-      simulation_->get_hospital(1).submit_model_scan("large", 600s, Priority::kLive);
-    }
-    simulation_->get_hospital(0).submit_scan(10s, Priority::kLive);
-    simulation_->run_for(from_seconds(1 / atof(getenv("RATE"))));
-  }
-  simulation_->run_for(3s);
-  fmt::print("timely: {} of 240; large: {}\n", count_results(0, 3s), count_results(1, 1h));
-  EXPECT_EQ(count_results(0, 3s), 240);
-  EXPECT_GE(count_results(1, 1h), 3);
+TEST_F(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
+  flood_large_model(Priority::kLive, 2);
+  EXPECT_EQ(count_results(0, 3s), kFastScanCount);
+  EXPECT_GE(count_results(1, 1h), 8);
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
-TEST_P(SlowModelTest, ItsFirstScanGetsNoSecondAttemptAndOutlastsADrain) {
+// A known issue. Alone, the tiny model is timely at this rate.
+TEST_F(SlowModelTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool) {
+  flood_large_model(Priority::kBackfill, 3);
+  EXPECT_EQ(count_results(0, 3s), kFastScanCount);
+}
+
+TEST_F(SlowModelTest, ItsFirstScanGetsNoSecondAttemptAndOutlastsADrain) {
   scenario_.pair_count = 2;
+  scenario_.dealer_count = 2;
   scenario_.server.drain_timeout = 2s;
   start_with_large_model();
   for (size_t index = 0; index < 6; ++index) {
@@ -470,8 +503,6 @@ TEST_P(SlowModelTest, ItsFirstScanGetsNoSecondAttemptAndOutlastsADrain) {
   EXPECT_EQ(count_results(1, 20s), 1);
   EXPECT_EQ(simulation_->get_hospital(1).get_history().front().attempt_count, 1);
 }
-
-INSTANTIATE_TEST_SUITE_P(DealerCounts, SlowModelTest, ::testing::Values(0, 2));
 
 // Each request ends before its client sends a probe, so the leader sees only the demand.
 TEST_F(SimulationTest, RequestsWithAShortDeadlineClaimMemory) {

@@ -29,30 +29,6 @@ TEST_F(KnownIssueTest, DISABLED_PairWithSlowGenerationRecoversWithinTenSeconds) 
   EXPECT_EQ(simulation_->finish_run().violation.value_or(""), "");
 }
 
-TEST_F(KnownIssueTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool) {
-  scenario_.dealer_count = 0;
-  scenario_.hospital_count = 2;
-  scenario_.server.pool_bundle_count = 2;
-  scenario_.max_task_duration = 50ms;
-  for (scenario_.seed = 0; scenario_.seed < 4 && !HasFailure(); ++scenario_.seed) {
-    start_simulation();
-    ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kLargeResidual, true));
-    simulation_->run_for(30s);
-    for (size_t index = 0; index < 40; ++index) {
-      simulation_->get_hospital(1).submit_model_scan("other", 240s, admission::Priority::kBackfill);
-    }
-    for (size_t index = 0; index < 120; ++index) {
-      simulation_->get_hospital(0).submit_scan(3s, admission::Priority::kLive);
-      simulation_->run_for(1s);
-    }
-    simulation_->run_for(5s);
-    const auto is_late = [](const RequestRecord& record) {
-      return record.status != client::RequestStatus::kSucceeded || record.response_time > record.submission_time + 3s;
-    };
-    EXPECT_EQ(std::ranges::count_if(get_history(), is_late), 0);
-  }
-}
-
 TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeconds) {
   scenario_.dealer_count = 1;
   scenario_.dealer_supply_bundles_per_s = 1.0 / 30;
