@@ -1,4 +1,4 @@
-"""The relocatable archive, the Debian package and its systemd unit."""
+"""The relocatable archive, the Debian package and its systemd unit, and the container image."""
 
 import json
 import os
@@ -62,3 +62,25 @@ def test_the_debian_package_has_its_dependencies_and_a_valid_unit(packages, tmp_
     readme = tmp_path / "usr/share/doc/twinfer/README.md"
     targets = re.findall(r"\]\((?!https?:)([^)#]+)", readme.read_text())
     assert [target for target in targets if not (readme.parent / target).exists()] == []
+
+
+def test_the_image_has_every_library_and_runs_as_no_root(twinfer_binary, tmp_path):
+    archive = run_program(REPOSITORY / "deploy/create_image", twinfer_binary, tmp_path).stdout.strip()
+    version = run_program(twinfer_binary, "--version").stdout.strip()
+    run_program("tar", "-xf", archive, f"--one-top-level={tmp_path / 'layout'}")
+    run_program("umoci", "unpack", "--rootless", "--image", f"{tmp_path / 'layout'}:{version}", tmp_path / "bundle")
+    root = tmp_path / "bundle/rootfs"
+    config = json.loads((tmp_path / "bundle/config.json").read_text())
+    assert config["process"]["args"] == ["/usr/bin/twinfer"]
+    assert b'"User":"65532:65532"' in b"".join(path.read_bytes()[:4096] for path in tmp_path.glob("layout/blobs/*/*"))
+    directories = ":".join({str(path.parent) for path in root.rglob("lib*.so*")})
+    command = [next(root.rglob("ld-linux*")), "--inhibit-cache", "--library-path", directories]
+    paths = re.findall(r"=> (\S+)", run_program(*command, "--list", root / "usr/bin/twinfer").stdout)
+    assert len(paths) > 10
+    assert [path for path in paths if not path.startswith(os.fspath(root))] == []
+    assert run_program(*command, root / "usr/bin/twinfer", "--version").stdout.strip() == version
+
+
+def test_the_helm_chart_has_the_programs_version(twinfer_binary):
+    version = run_program(twinfer_binary, "--version").stdout.strip()
+    assert f"\nappVersion: {version}\n" in (REPOSITORY / "deploy/helm/twinfer/Chart.yaml").read_text()
