@@ -394,6 +394,7 @@ def test_inspect_and_plan_state_the_traffic_that_a_pair_without_dealers_sends(ru
             return sum(cluster.get_metric(name, "twinfer_generation_sent_bytes_total") for name in names) / 2
 
         wait_until(lambda: cluster.get_metric("pair0-party0", "twinfer_pool_bundle_count") == 2)
+        wait_until(lambda: cluster.get_metric("pair0-party0", "twinfer_pool_triple_count") == 4)
         time.sleep(0.5)
         initial_bytes = count_generation_bytes()
         scan = cluster.directory / "scan.png"

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "admission/parameters.h"
 #include "config/node_config.h"
 
 namespace twinfer::cli {
@@ -36,10 +37,10 @@ constexpr size_t kMaxCoresPerScan = 4;
 constexpr double kSlotUtilisation = 0.8;
 // The queueing model alone would run a fast model at 99% of a capacity that is itself an estimate.
 constexpr double kMaxPairUtilisation = 0.85;
-// Without dealers, as measured on separate machines (journal/bugs/plan-without-dealers.md): the share of its cores' and
-// link's limit at which a pair saturates, and the share of that capacity at which fleets held the latency target.
-constexpr double kGenerationEfficiency = 0.6;
-constexpr double kMaxGeneratingPairUtilisation = 0.65;
+// Without dealers: the share of its cores' and link's limit at which a pair saturates, and the highest share of that
+// capacity that a deep pool can keep timely. See journal/deep-pool.md.
+constexpr double kGenerationEfficiency = 0.95;
+constexpr double kMaxGeneratingPairUtilisation = 0.9;
 // Near the capacity, the rest of the pool's slots are being refilled.
 constexpr double kUsablePoolShare = 0.5;
 
@@ -158,9 +159,13 @@ double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware) {
                       predict_dealer_cpu_s(cost, hardware) / hardware.dealer_core_count);
 }
 
+size_t get_default_pool_bundle_count(const ScanCost& cost) {
+  return cost.generation_bytes == 0 ? config::ServerConfig().pool_bundle_count : config::kGeneratedPoolBundleCount;
+}
+
 // A pair is two queues. Scans wait for each other's online phase. They wait for bundles and weight masks only once the
-// backlog of those exceeds the pool.
-double predict_pair_rate(const ScanCost& cost, const Hardware& hardware) {
+// backlog of those exceeds the pool. A client takes the best pair of its subset, which so acts as one faster pair.
+double predict_pair_rate(const ScanCost& cost, const Hardware& hardware, size_t pair_count) {
   const double max_wait_s = hardware.latency_target_s - predict_idle_latency_s(cost, hardware);
   if (max_wait_s <= 0) {
     return 0;
@@ -169,10 +174,14 @@ double predict_pair_rate(const ScanCost& cost, const Hardware& hardware) {
   ScanCost online_cost = remove_offline_cost(cost);
   online_cost.dealer_bytes = 0;
   const double capacity = predict_pair_capacity(cost, hardware);
+  const auto subset_size = static_cast<double>(std::min(pair_count, admission::kMinSubsetSize));
+  const auto get_shared_rate = [=](double capacity_per_s, double wait_s) {
+    return get_max_arrival_rate(subset_size * capacity_per_s, wait_s) / subset_size;
+  };
   return std::min(
       {(cost.generation_bytes == 0 ? kMaxPairUtilisation : kMaxGeneratingPairUtilisation) * capacity,
-       get_max_arrival_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
-       get_max_arrival_rate(capacity, max_wait_s + kUsablePoolShare * defaults.pool_bundle_count / capacity),
+       get_shared_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
+       get_shared_rate(capacity, max_wait_s + kUsablePoolShare * get_default_pool_bundle_count(cost) / capacity),
        // Each running scan holds a slot for at least the idle latency.
        kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});
 }

@@ -51,7 +51,9 @@ double compute_pair_capacity_bound(const ScanCost& cost, const Hardware& hardwar
 // Scans per second at saturation, whatever the latency.
 double predict_pair_capacity(const ScanCost& cost, const Hardware& hardware);
 double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware);
-// The highest rate of Poisson arrivals at which one pair's p99 latency is within the target; 0 if none is.
-double predict_pair_rate(const ScanCost& cost, const Hardware& hardware);
+size_t get_default_pool_bundle_count(const ScanCost& cost);
+// The highest rate of Poisson arrivals per pair at which the p99 latency of `pair_count` pairs is within the target; 0
+// if none is.
+double predict_pair_rate(const ScanCost& cost, const Hardware& hardware, size_t pair_count);
 
 }  // namespace twinfer::cli

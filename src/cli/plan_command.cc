@@ -2,6 +2,7 @@
 #include <cmath>
 #include <optional>
 
+#include "admission/parameters.h"
 #include "cli/command.h"
 #include "cli/performance_model.h"
 #include "cli/planned_model.h"
@@ -10,6 +11,7 @@
 #include "dealer/dealer_client.h"
 #include "model/model_file.h"
 #include "server/context.h"
+#include "supply/two_party_source/two_party_source.h"
 
 namespace twinfer::cli {
 namespace {
@@ -37,7 +39,7 @@ size_t add_spares(size_t count) { return count + (count + 3) / 4; }
 
 size_t round_up_to_mib(double byte_count) { return static_cast<size_t>(std::ceil(byte_count / (1 << 20))); }
 
-// Follows the server's accounting: the pool gets half of what the model leaves, and two bundles are generated at once.
+// Follows the server's accounting: the pool's bundles get half of what the model leaves, and its triples a quarter.
 double predict_server_memory_bytes(const supply::SuppliedModel& model, const PlanOptions& options) {
   const ScanCost cost(model);
   const config::ServerConfig defaults;
@@ -47,12 +49,16 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const auto mask_bytes = static_cast<double>(model.get_mask_memory_bytes());
   const double bundle_bytes =
       (cost.bundle_bytes[0] + cost.bundle_bytes[1]) / 2.0 + mask_bytes / options.hardware.scans_per_weight_mask;
-  const double pool_bytes = defaults.pool_bundle_count * bundle_bytes;
-  const double running_bytes = running_count * (model.tiled->scan_memory_bytes + bundle_bytes) +
-                               2 * (mask_bytes + model.cost.order_memory_bytes);
+  const double pool_bytes = get_default_pool_bundle_count(cost) * bundle_bytes;
+  const double triple_bytes =
+      config::kTriplesPerPoolBundle * get_default_pool_bundle_count(cost) * model.cost.triple_bytes;
+  const size_t order_count = 3 * supply::get_max_orders_per_role(options.hardware.server_core_count);
+  const double running_bytes = running_count * (model.tiled->scan_memory_bytes + bundle_bytes) + 2 * mask_bytes +
+                               order_count * model.cost.order_memory_bytes;
   const size_t source_bytes = model.generation == nullptr ? 0 : supply::get_generation_memory_bytes({}, {});
-  const double session_bytes = model.served->byte_count + model.served->loaded_bytes + source_bytes + pool_bytes +
-                               std::max(pool_bytes, running_bytes);
+  const double session_bytes = model.served->byte_count + model.served->loaded_bytes + source_bytes +
+                               std::max({2 * pool_bytes, 2 * triple_bytes / admission::kTripleMemoryFraction,
+                                         pool_bytes + triple_bytes + running_bytes});
   return server::get_needed_memory_limit(static_cast<size_t>(session_bytes), 0);
 }
 
@@ -67,13 +73,20 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
   const Hardware& hardware = options.hardware;
   TWINFER_ASSIGN_OR_RETURN(const auto model, create_planned_model(compiled, mode, hardware));
   const ScanCost cost(*model);
-  const double pair_rate = predict_pair_rate(cost, hardware);
+  // The rate per pair grows with the fleet up to a client's subset.
+  size_t subset_size = 1;
+  while (subset_size < admission::kMinSubsetSize &&
+         subset_size * predict_pair_rate(cost, hardware, subset_size) < options.peak_scans_per_s) {
+    ++subset_size;
+  }
+  const double pair_rate = predict_pair_rate(cost, hardware, subset_size);
   if (pair_rate * kMaxPairCount < options.peak_scans_per_s) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no fleet meets --latency-target-s {}: one scan on an idle pair takes {:.2f} s, with {} flights",
                       options.hardware.latency_target_s, predict_idle_latency_s(cost, hardware), cost.flight_count);
   }
-  const auto min_pair_count = static_cast<size_t>(std::ceil(options.peak_scans_per_s / pair_rate));
+  const auto min_pair_count =
+      std::max(subset_size, static_cast<size_t>(std::ceil(options.peak_scans_per_s / pair_rate)));
   const size_t pair_count = options.pair_count.value_or(add_spares(min_pair_count));
   if (pair_count < min_pair_count) {
     return make_error(ErrorCode::kFailedPrecondition, "--pairs is {}, but --peak-rate {} needs at least {}", pair_count,

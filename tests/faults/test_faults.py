@@ -15,12 +15,10 @@ from harness.faults.cluster import start_fault_cluster
 from harness.faults.evidence import LoadRun, generate_trace, prepare_inputs
 from harness.faults.injection import FAULT_KINDS, PAIR_FAULT_KINDS, Injector
 from harness.polling import wait_until
-from harness.processes import read_machine_cpu_ticks
 from harness.programs import REPOSITORY, run_program
 
 SESSION_TIMEOUT_S = 2
 RETRY_DELAY_S = 0.1  # A refusal ends a request that has less time left.
-MAX_STEAL_FRACTION = 0.2
 SMALL_POOL = ["--server-set", "pool_bundle_count=2"]
 
 
@@ -31,22 +29,6 @@ def inputs(twinfer_binary, tmp_path_factory):
     return prepare_inputs(
         twinfer_binary, REPOSITORY / "models/chest_small.onnx", directory / "scans", directory / "out"
     )
-
-
-@pytest.fixture
-def expect_failure_after_cpu_steal(request):
-    """Returns a function that marks the rest of the test as an expected failure if the host has withheld CPU time."""
-    start_ticks = read_machine_cpu_ticks()
-
-    def apply_marker():
-        busy_ticks, steal_ticks = (
-            end - start for start, end in zip(start_ticks, read_machine_cpu_ticks(), strict=True)
-        )
-        if (fraction := steal_ticks / (busy_ticks + steal_ticks)) > MAX_STEAL_FRACTION:
-            reason = f"a known issue of the README: the host withheld {fraction:.0%} of the CPU time"
-            request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
-
-    return apply_marker
 
 
 def get_results(evidence):
@@ -77,7 +59,6 @@ def test_every_kind_of_fault_keeps_the_promises(
     scans_per_s,
     scans_per_weight_mask,
     first_party,
-    expect_failure_after_cpu_steal,
 ):
     """Two pairs have faults at the same time, and each must serve again after each. The others have none."""
     flags = ["--dealers", dealer_count, "--scans-per-weight-mask", scans_per_weight_mask]
@@ -105,10 +86,7 @@ def test_every_kind_of_fault_keeps_the_promises(
     # A later trace has new clients, which would hide a client that never returns to a pair after an early crash.
     if pair_count == 3:  # With more pairs, the load does not need a recovered one.
         assert [record for record in injector.records if record["recovery_s"] > load.deadline_s] == []
-    misses = check_misses(evidence, load.deadline_s)
-    if dealer_count == 0:
-        expect_failure_after_cpu_steal()
-    assert misses == []
+    assert check_misses(evidence, load.deadline_s) == []
 
 
 @pytest.mark.parametrize(("drain_timeout_s", "signal_count"), [(1, 1), (600, 2)])
@@ -174,9 +152,7 @@ def test_a_generating_pair_delays_or_refuses_excess_load_in_flat_memory(twinfer_
 
 
 @pytest.mark.parametrize("dealer_count", [2, pytest.param(0, marks=pytest.mark.needs_free_cores)])
-def test_a_short_pause_resumes_and_a_long_one_ends_the_session(
-    twinfer_binary, inputs, tmp_path, dealer_count, expect_failure_after_cpu_steal
-):
+def test_a_short_pause_resumes_and_a_long_one_ends_the_session(twinfer_binary, inputs, tmp_path, dealer_count):
     with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, ["--dealers", dealer_count]) as cluster:
         injector = Injector(cluster, inputs)
         load = LoadRun(cluster, inputs, generate_trace(10, 14, seed=3), deadline_s=30)
@@ -192,8 +168,6 @@ def test_a_short_pause_resumes_and_a_long_one_ends_the_session(
     assert min(counts[1]) > 1
     assert len(evidence.history) == len(evidence.trace)
     check_misses(evidence, load.deadline_s)
-    if dealer_count == 0:
-        expect_failure_after_cpu_steal()
     assert len(get_results(evidence)) == len(evidence.trace)
 
 

@@ -24,12 +24,6 @@ def read_cpu_time_s(pid: int) -> float:
     return sum(map(int, read_stat_fields(pid)[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_machine_cpu_ticks() -> tuple[int, int]:
-    """Returns the clock ticks in which this machine's cores ran, and those that its host withheld (steal time)."""
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return user + nice + system + irq + softirq, steal
-
-
 def read_peak_resident_bytes(pid: int) -> int:
     return 1024 * read_status_integer(pid, "VmHWM")
 
