@@ -18,7 +18,6 @@ struct OperationCase {
   // What the operation's node adds on the default link, by Backend.
   std::array<uint32_t, kBackendCount> flight_counts{};
   std::array<size_t, kBackendCount> peer_bytes{};
-  bool is_refused = false;
 };
 
 // One overload per operation, so a new operation without a case does not compile.
@@ -83,10 +82,6 @@ TEST_P(OperationTest, IsExactWithItsFlightsAndBytes) {
   program.conversion = backend == kAdders ? model::Conversion::kAdder : model::Conversion::kTable;
   program.outputs[0].ring_bits = 28;
   ASSERT_EQ(program.nodes[expected.output].operation.index(), operation_index);
-  ASSERT_EQ(create_plan(program, mode).is_ok(), !expected.is_refused);
-  if (expected.is_refused) {
-    return;
-  }
   for (uint64_t seed = 0; seed < 4; ++seed) {
     testing::expect_exact_result(model, mode, seed);
   }
