@@ -11,12 +11,14 @@ class SplineLowering final : public OperationLowering<model::Spline> {
     return {.ring_bits = spline.input_bits, .is_read_unopened = true};
   }
 
-  NominalFlights count_nominal_flights(const model::Spline& /*spline*/) const override { return {.in_gates = 5}; }
+  NominalFlights count_nominal_flights(const model::Spline& /*spline*/) const override {
+    return {.in_gates = kNominalSplineLevelCount, .has_long_form = true};
+  }
 
-  // A chunk may hold a single block.
+  // A chunk may hold a single block, for which bound_plan_memory() already allows with 64-bit words.
   NodeSize bound_size(const model::Spline& spline, const SizeContext& context) const override {
     return {.gate_count = 1,
-            .chunk_count = count_blocks(context.get_node().shape.get_element_count()),
+            .chunk_count = bound_chunk_count(context) * (context.program.word_bits > 32 ? 1 : kMaxPieceBlockCount),
             .other_bytes = 2 * spline.intercepts.size() * sizeof(int32_t),
             .table_bytes = bound_spline_gate_bytes(spline)};
   }
