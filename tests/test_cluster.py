@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +31,18 @@ def test_concurrent_clusters_pin_their_servers_to_separate_cores(start_cluster):
     expected = [{core} for core in sorted(os.sched_getaffinity(0))[:2]]
     with ThreadPoolExecutor(4) as executor:
         assert list(executor.map(get_server_cores, range(4))) == [expected] * 4
+
+
+def test_the_servers_share_the_memory_limit_that_one_server_has_by_default(start_cluster):
+    with start_cluster(pairs=2, round_trip_ms=0) as cluster:
+        share_mib = cluster.get_metric("pair1-party1", "twinfer_memory_limit_bytes") / 2**20
+        path = cluster.get_node_directory("pair0-party0") / "node.toml"
+        path.write_text(re.sub(r"memory_limit_mib = \d+", "", path.read_text()))
+        cluster.kill_node("pair0-party0")
+        cluster.restart_node("pair0-party0")
+        default_mib = cluster.get_metric("pair0-party0", "twinfer_memory_limit_bytes") / 2**20
+    assert default_mib <= 2 / 3 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") / 2**20
+    assert share_mib == max(default_mib // 4, 1536)
 
 
 @pytest.mark.parametrize(

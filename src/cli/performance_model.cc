@@ -39,7 +39,7 @@ constexpr double kSlotUtilisation = 0.8;
 constexpr double kMaxPairUtilisation = 0.85;
 // Without dealers: the share of its cores' and link's limit at which a pair saturates, and the highest share of that
 // capacity that a deep pool can keep timely. See journal/deep-pool.md.
-constexpr double kGenerationEfficiency = 0.95;
+constexpr double kGenerationEfficiency = 0.97;
 constexpr double kMaxGeneratingPairUtilisation = 0.9;
 // Near the capacity, the rest of the pool's slots are being refilled.
 constexpr double kUsablePoolShare = 0.5;

@@ -21,7 +21,7 @@ using Nonces = std::array<std::string, 2>;
 // Two sources with fixed randomness, and one weight mask of the tiny model. Arrays are indexed by party.
 class SourcePair {
  public:
-  explicit SourcePair(const Nonces& nonces = {"leader", "follower"}) {
+  explicit SourcePair(const Nonces& nonces = {"leader", "follower"}, size_t worker_count = 1) {
     std::array<model::ModelShare, 2> shares = *model::share_model(model_, random_.generate_seed());
     for (const Party party : {Party::kLeader, Party::kFollower}) {
       const size_t index = get_party_index(party);
@@ -32,6 +32,7 @@ class SourcePair {
                                                 .random = random_,
                                                 .engine = engines.get_engine(index),
                                                 .parameters = parameters_,
+                                                .common_worker_count = worker_count,
                                                 .party = party,
                                                 .session_id = pipeline::testing::kSession,
                                                 .nonces = nonces,
@@ -113,6 +114,27 @@ TEST(TwoPartySourceTest, EachHalfHasTheChecksumsOfItsChunks) {
     half.checksums->check_chunk(half.chunks.size() - 1, half.chunks.back());
     EXPECT_TRUE(half.checksums->has_mismatch());
   }
+}
+
+TEST(TwoPartySourceTest, MoreWorkersGetMoreOpenOrdersUnlessTheBundlesAreLarge) {
+  const auto count_open_orders = [](size_t worker_count, size_t bundle_bytes) {
+    SourcePair pair({"leader", "follower"}, worker_count);
+    pair.prepare_masks();
+    const_cast<protocol::Plan&>(*pair.masks[0].model->served->plan).cost.bundle_bytes = {bundle_bytes, bundle_bytes};
+    BundleId bundle_id;
+    for (size_t index = 0; index < 100; ++index) {
+      if (const DealerInfo dealer = pair.sources[0]->get_dealers()[index % 2]; dealer.is_available) {
+        ++bundle_id.bytes[0];
+        EXPECT_TRUE(pair.sources[0]->request_bundle(pair.masks[0], {bundle_id, dealer.name}, nullptr).is_ok());
+      }
+    }
+    return bundle_id.bytes[0];
+  };
+  EXPECT_EQ(count_open_orders(1, 100'000'000), 2);
+  EXPECT_EQ(count_open_orders(4, 100'000'000), 4);
+  EXPECT_EQ(count_open_orders(14, 100'000'000), 10);
+  EXPECT_EQ(count_open_orders(64, 100'000'000), 16);
+  EXPECT_EQ(count_open_orders(14, 4'000'000'000), 2);
 }
 
 TEST(TwoPartySourceTest, StoredTriplesServeOneBundleOfTheirRole) {
