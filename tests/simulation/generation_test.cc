@@ -134,36 +134,6 @@ TEST_F(GenerationTest, MemoryLimitHoldsWhileAVersionIsReplacedUnderOverload) {
   EXPECT_GT(finish_simulation().succeeded_count, 8);
 }
 
-TEST_F(GenerationTest, ReadyTriplesYieldTheirMemoryToOtherModelsOnTheSmallerServer) {
-  scenario_.model_kind = ModelKind::kLargeResidual;
-  scenario_.server.pool_triple_count = 1000;
-  scenario_.server.node.memory_limit_bytes = 96 << 20;
-  scenario_.max_task_duration = 20us;
-  scenario_.peer_link = {.delay = 1ms};
-  start_simulation();
-  get_node(0).config.node.memory_limit_bytes *= 4;
-  simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 0});
-  simulation_->run_for(20s);
-  const auto count_triples = [this] {
-    size_t count = 0;
-    const wire::LoadReport report = get_load(1);
-    for (const wire::VersionLoad& version : report.versions()) {
-      count += version.triple_count();
-    }
-    return count;
-  };
-  const size_t full_count = count_triples();
-  fmt::print("full {}\n", full_count);
-  EXPECT_GT(full_count, scenario_.server.pool_bundle_count);
-  for (const char* name : {"second", "third", "fourth"}) {
-    ASSERT_TRUE(simulation_->publish_model(name, ModelKind::kLargeResidual, true));
-    simulation_->get_hospital(0).submit_model_scan(name, 30s, admission::Priority::kLive);
-  }
-  offer_load(10, 1s);
-  fmt::print("late {} peak {}\n", count_triples(), get_node(1).get_peak_memory_bytes());
-  EXPECT_GT(finish_simulation().succeeded_count, 8);
-}
-
 TEST_F(GenerationTest, ServersInDifferentModesStartNoSession) {
   scenario_.dealer_count = 2;
   start_simulation();

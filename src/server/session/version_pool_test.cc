@@ -146,6 +146,29 @@ TEST_F(TripleStockTest, ABurstUsesTheStockedTriplesAndTheStockFillsAgain) {
   EXPECT_TRUE(wait_for_triples(8));
 }
 
+TEST_F(TripleStockTest, ScansEvictTheTriplesWhoseMemoryTheyNeed) {
+  constexpr size_t kLimitBytes = 8 << 20;
+  start_stocking_pair([](config::ServerConfig& config) {
+    config.node.memory_limit_bytes = kLimitBytes;
+    config.pool_bundle_count = config.pool_triple_count = 1000;
+  });
+  run_for(10s);
+  const size_t full_count = count_triples(Party::kLeader);
+  ASSERT_GT(full_count, 0);
+  submit_scans(30, 0s);
+  size_t min_count = full_count;
+  for (size_t step = 0; step < 100; ++step) {
+    run_for(10ms);
+    const auto families = harness_->get_process(Party::kLeader).metrics.Collect();
+    const auto reserved = std::ranges::find(families, "twinfer_reserved_memory_bytes", &prometheus::MetricFamily::name);
+    ASSERT_LE(reserved->metric[0].gauge.value, kLimitBytes - kLimitBytes / 16 - kLimitBytes / 32);
+    min_count = std::min(min_count, count_triples(Party::kFollower));
+  }
+  EXPECT_LT(min_count, full_count);
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  EXPECT_GT(count_exact_results(), 3);
+}
+
 // The follower ends the session if a mask has more scans than that, and the pool stalls if a stocked triple keeps its
 // mask from serving them.
 TEST_F(TripleStockTest, StockedTriplesCountTowardTheScansOfTheirWeightMask) {
