@@ -1,0 +1,84 @@
+# A deep pool for pairs without dealers
+
+## Problem
+
+A saturated pair filled its link or its cores, but held a p99 of 3 s at only two thirds of that rate. Without dealers, scans and generation share
+both resources, and scans go first. In a burst generation stops, so the pool must outlast the burst. It had 16 bundles by default, half of the default
+3 GiB held 13, and 3 of those were the reserve for live scans. The design study counted 50 refusals for the pool in one such run, and none for overload.
+
+Three further limits were constants that suited no machine: DenseNet-121 did not fit the 3 GiB on a machine of any size, a container got one worker per core of its
+host, and two orders were open whatever the cores.
+
+## Options
+
+The design study simulated an ideal scheduler for one link-bound pair (limit 2.46 scans/s), and measured the rest on a shared Zen 5.
+
+| Option | Result | Decision |
+|---|---|---|
+| A pool of 10, 13, 32 or unlimited | 66%, 69%, 78% and 82% of the limit | Deep |
+| 32 complete bundles and 8 GiB as constants | 4.3 GiB resident. Wrong on a small machine, and small on a large one | Lost |
+| Least slack first | p99 3.14 s against 2.94 s for oldest first | Lost |
+| Unpaced refills, no deferred orders, small job frames first | 8 late scans against 6 | Lost |
+| Admitting every scan | 5 late scans against 7 | Lost, see below |
+| Several OT streams | 154 MB and further LPN tables each | Lost to [one stream](ot-stream.md) |
+| A pool that grows with the recent demand | Not built. It would have to grow just when no capacity is spare | Lost |
+| Pads just ahead of their layer | Not built. It would move the OTs into a scan's latency | Lost |
+| **48 bundles and the triples of 96 more, within the memory** | Below | Chosen |
+
+- **Triples.** Each material of a bundle already had chunks of its own, so a draft can allocate its pads later, and nothing is copied. The
+  checksums of a draft cover the time in the pool. Ready triples have no reservation: they live in the free memory, and a reservation that needs it drops them before either server
+  allocates. So they cause no refusal, and the rules by which versions claim memory did not change.
+- **Memory.** A server's limit is two thirds of its machine's or its cgroup's memory. The handshake already carried the follower's limit and workers, and only the leader
+  decides, so unequal machines need no agreement.
+- **Orders.** One per role, and one more per 3 workers, while the open bundles take under 96 MiB per worker. A model with bundles of 1 GB keeps two. Generation has no
+  timeout per order, only the session's check for any progress, so nothing else depends on a bundle's size.
+- **Guard bits** are due at once. They had waited 0.4 s behind the next bundle's pads. That also removed the division of a due time among a bundle's jobs.
+
+## Each part in the fleet model
+
+The product's router and admission in `fleet_model`, with 35 MB online and 12 MB of generation per scan, 1.55 s of idle latency and 8 seeds of 900 s (2,400 s for one pair).
+The figures are the highest rate with a p99 of 3 s, in percent of the limit, for 1, 3 and 8 pairs. The bisection resolves 0.8. The model has one pool level, and is a fluid.
+
+| Variant | Link-bound | The same, studies of 1 to 3 | Generation-bound, 2 per second | The same, studies |
+|---|---|---|---|---|
+| Pool of 14 | 73, 90, 96 | 40, 79, 91 | 77, 89, 92 | 42, 79, 89 |
+| Pool of 48 | 84, 97, 98 | 42, 90, 95 | 84, 92, 95 | 56, 86, 91 |
+| Ties go to the fuller pool | 84, 97, 98 | 42, 90, 95 | 84, 92, 95 | 56, 86, 91 |
+| **An empty pool costs 0.1 s**; 0.3 s and 1 s are equal | 84, 97, 99 | 42, 90, 96 | 84, 92, 95 | 56, 87, 92 |
+| With 0.3 s: no token needed above the reserve | 86, 97, 99 | 45, 91, 96 | 84, 92, 95 | 59, 86, 92 |
+| With 0.3 s: every scan that has a bundle is admitted | 85, 97, 99 | 44, 90, 97 | 84, 93, 96 | 59, 87, 93 |
+| With 0.3 s: pool of 144 | 85, 99, 99 | 42, 94, 99 | 86, 96, 99 | 56, 91, 97 |
+
+**Wrong guess: routing by pool level is what takes several pairs to 94%.** It gains at most one point. Clients already skip a pair without a bundle, and the backlog
+spreads the scans evenly. The gain came from the depth, and from having several pairs. The cost stays because it is one term.
+
+**No refusal was removed.** Admitting everything is the bound for any change to the tokens, the reserve and the backlog limit. It gains at most one point with several pairs, since a refused scan waits in its
+client while the pair is busy anyway, and those rules keep the [other hospitals timely in a flood](scheduling.md#each-parts-gain). The refusals that mattered were those for an empty pool.
+
+## Real pairs
+
+ResNet-18 with `bench/pair/capacity.py`, on a shared AMD family 25 at `32f69eb`. That build had the 32 MiB table, and its OTs waited for memory. One run each.
+
+| One pair, 14 cores per server, 5 Gbit/s, saturated | Scans/s | Cores idle | Core-s per scan |
+|---|---|---|---|
+| 2 open orders | 3.35 | 18% | 3.42 |
+| 10 open orders | 3.55 | 2.5% | 3.85 |
+
+The further orders fill the cores, and each core then gets slower. With 4 cores per server, 2 orders already left only 0.3% idle, and 4 served 0.57 against 0.54 scans/s.
+
+Three such small pairs ran side by side for 200 s with the same 102 arrivals, at 90% of their saturated rate:
+
+| Pool | Median; p99, s | Peak resident, GiB |
+|---|---|---|
+| 16 bundles in 3 GiB | 2.14; 4.92 | 2.3 |
+| 48 bundles | 2.29; 4.32 | 5.7 |
+| 48 bundles and 96 triples | 2.31; 3.59 | 6.9 |
+
+All three missed the target, and the deep pools were nearly full, so the differences between the last two rows are probably the host's noise.
+
+DenseNet-121 at `memory_limit_mib = 5200`, about the default of a machine with 8 GiB, publishes and gives exact results. It holds 2 bundles and the triples of 1, with 4.6 GiB resident.
+
+## Costs
+
+A session fills a deeper pool: 16 core-seconds per server for the demo model on a loaded Intel family 6, against about 6. That is background work, but a session that ends loses it.
+The tests' clusters therefore keep 16 bundles, except those of the fault tests and the manual.
