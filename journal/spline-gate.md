@@ -1,0 +1,61 @@
+# The spline gate
+
+EfficientNet, MobileNetV3, ConvNeXt and the transformers need smooth activations, and the servers had only a clamp. A `Spline` is a
+public piecewise-linear table, so the problem was an exact look-up with a secret index, on OTs alone. In the design study's count it
+is three quarters of EfficientNet-B0's bytes. Bits are per element and for both directions, and are counts, not times.
+
+## Options of the design study
+
+| Option | Result |
+|---|---|
+| A direct table, as SIGMA's for GELU | These models need about 2^13 entries. The one-hot vector alone takes 53,000 bits (formula) |
+| At most 64 segments and a window chosen by its tail | EfficientNet's score error was 0.088, even with 48-bit rings (measured) |
+| `slope * fraction`, and then a truncation | Three more flights. Rounding each bit's term instead makes the product linear in the fraction's bits |
+| A second family of gates on a dealer's tables | About a third of the online bytes with dealers (estimate), for a second description of each gate. See [wide plans](wide-plans.md) |
+| Segments by a one-hot vector, with a level for the product | Chosen |
+
+## What changed against the study's prototype
+
+A SiLU from 35 to 36 bits, with shift 13 and 64 segments of 128 values. The product's figures include a guard bit and the out-of-range bit.
+
+| Flights | 7 | 6 | 5 | 4 | 3 |
+|---|---|---|---|---|---|
+| Prototype: bits | 960 | 1,056 | 1,222 | 2,078 | 3,683 |
+| Product: bits | 890 | 982 | 1,065 | 1,620 | 2,437 |
+| Prototype: OTs | 135 | 129 | 123 | 125 | 87 |
+| Product: OTs | 122 | 120 | 113 | 90 | 89 |
+
+The parts were not measured one by one, so each gain below is a formula.
+
+- **One reference per digit.** The gate needs the carry into each of 14 positions, and a formula evaluates its chain again for each.
+  With `d = carry ^ reference`, where the reference is the late side's lowest bit of the digit, each position is one product with the same
+  `d`, whose shares are computed once. A link then costs 3 bits per evaluation. The balanced join of the other gates costs 4, and suits
+  only a single output.
+- **A plain carry chain in the one-level form.** A single bit is a link of 2 bits, because its carry bit is known to the late side. The
+  prototype joined digits there too. This is most of the gain at 3 and 4 flights.
+- **The last swaps act on the table's columns**, where those are fewer than half the vector: 15 bits with 64 segments, 75 with 128.
+- **The planner searches the digits** of the low field and of the window separately.
+
+## What lost
+
+| Idea | Why (formula) |
+|---|---|
+| Rotating the vector by additive shares of the index, without its carries | A rotation needs a correction per entry and stage, and a swap one per pair: 321 bits against 192. The mirror also needs XOR shares |
+| Applying "is in the window" to the result instead of the vector | It saves about 35 bits, but a selection cannot share the extension's flight unless its word is known a flight earlier |
+| Converting each XOR of a slope's and a fraction's bit | About 450 bits against 270 |
+| One level for a whole gate on small tensors, by formulas with ring coefficients | At least 20,000 bits. A block has 512 elements, so that takes as long on 1 Gbit/s as the flight that it saves |
+| Splitting wide pads over several OTs | An OT and a bit per 32 pad bits, and a second choice within each wide correction. The hash already has 128 bits |
+
+## Planning
+
+- The costs of the carries, the blocks and the extension add up, so eight descriptions give all 30 forms. They run without recording a circuit.
+- **A wrong guess:** each gate chose its form alone, with its share of a flight's price. The parallel splines of one inverse square root then
+  took 4, 4, 5, 5 and 5 flights, so the short ones paid for nothing. They now choose one number together. ConvNeXt-T went from 518 to 515
+  flights with 0.2 MB less.
+- An earlier bound on a gate's memory ignored the bits above the window, and some of 1,500 random splines exceeded it by up to 2.4 times. The tests
+  now compare every gate that they build with the bound.
+
+## CPU time
+
+In a profile of a server that generates and evaluates MobileNetV3 (Intel family 6, loaded), the gates' interpreter takes 1.6% of the time,
+storing pads 3.5%, and generating OTs 62%. So the gates' own code was not tuned: bytes, flights and OTs decide.
