@@ -107,6 +107,7 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
 
   // A critical gate pays for each flight. Another is long for free if its paths then stay within the critical one.
   std::vector<bool> has_slack;
+  has_slack.reserve(paths.size());
   for (const PathLengths& path : paths) {
     has_slack.push_back(path.remaining != flight_count - path.preceding);
   }

@@ -39,7 +39,7 @@ void ChunkChecksums::check_chunk(size_t chunk_index, const Buffer& chunk) {
 
 void ChunkStore::allocate_chunks(std::span<const size_t> byte_counts) {
   for (size_t index = 0; index < chunks_.size(); ++index) {
-    if (chunks_[index].size() == 0) {
+    if (chunks_[index].empty()) {
       chunks_[index] = Buffer(byte_counts[index]);
     }
   }

@@ -49,9 +49,10 @@ TEST_P(RandomOperationsTest, SplinesAndTheirRangeBitsAreExactInNarrowAndWideRing
       }
     }
     model = model::testing::set_clips(std::move(model), true);
-    testing::expect_exact_result(
-        seed % 2 == 0 ? std::move(model) : model::testing::widen_rings(std::move(model), 38, seed), GetParam(), seed,
-        {.round_trip_ms = seed % 3 == 0 ? 30U : 0U});
+    if (seed % 2 == 1) {
+      model = model::testing::widen_rings(std::move(model), 38, seed);
+    }
+    testing::expect_exact_result(model, GetParam(), seed, {.round_trip_ms = seed % 3 == 0 ? 30U : 0U});
   }
 }
 

@@ -64,6 +64,7 @@ TEST(DealtPadsTest, ThePartnersSecretsAreIndependentOfEachPartysOts) {
     }
     for (Side observer = 0; observer < 2; ++observer) {
       std::vector<BitRow> rows;
+      rows.reserve(gate->get_cost().stored_bits[observer]);
       for (size_t plane_index = 0; plane_index < gate->get_cost().stored_bits[observer]; ++plane_index) {
         rows.push_back(read_plane(pads[observer], plane_index));
       }

@@ -211,9 +211,9 @@ TEST_F(SplineGateTest, EachSmallNegativeSlopeIsExactAtEachFraction) {
   for (int32_t slope = -33; slope < 0; ++slope) {
     const model::Spline spline{
         .input_bits = 8, .fraction_bits = 5, .intercepts = {0, 0}, .slopes = {slope, -1}, .range_bits = 6};
-    std::vector<Element> elements;
+    std::vector<Element> elements(64);
     for (int64_t input = 0; input < 64; ++input) {
-      elements.push_back({input, generator_()});
+      elements[input] = {input, generator_()};
     }
     expect_exact(*create_ot_spline_gate(spline, 20), spline, elements);
   }

@@ -82,6 +82,7 @@ void TableLookup::look_up_blocks(std::span<const TableColumn> columns) {
   for (size_t block = 0; block < block_count; ++block) {
     for (const TableColumn& column : columns) {
       std::vector<Bit> variants;
+      variants.reserve(variant_count);
       for (size_t variant = 0; variant < variant_count; ++variant) {
         variants.push_back(sum_entries(vector, column, block * vector.size(), variant << vector_swap_count));
       }
