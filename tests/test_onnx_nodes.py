@@ -82,6 +82,7 @@ CONSTANT_OPERATORS = [
     "Log",
     "Max",
     "Min",
+    "Mod",
     "Mul",
     "Neg",
     "Not",

@@ -6,7 +6,7 @@ import numpy as np
 import onnx
 import pytest
 from activation_patterns import ACTIVATION_NAMES, add_activation, add_expression
-from compiler_fixtures import SIZE, GraphBuilder, compute_float_logits, create_session
+from compiler_fixtures import SIZE, TOLERANCE, GraphBuilder, compute_float_logits, create_session
 from onnx import helper
 from PIL import Image
 from small_models import ACCEPT_EVERY_IMAGE
@@ -82,11 +82,32 @@ def add_unit_norm(builder, tensor):
     return builder.add_node("Div", tensor, builder.add_node("Expand", norm, builder.add_node("Shape", tensor)))
 
 
+def add_instance_normalization(builder, tensor, channel_count=8):
+    parameters = [builder.add_constant(builder.generator.uniform(-1, 1, channel_count)) for _ in range(2)]
+    return builder.add_node("Relu", builder.add_node("InstanceNormalization", tensor, *parameters, epsilon=1e-3))
+
+
+def add_group_normalization(builder, tensor):
+    cropped = builder.add_slice(tensor, 0, 9, axis=2)
+    groups = builder.add_node("Reshape", cropped, builder.add_integers([0, 2, -1]))
+    normalized = add_instance_normalization(builder, groups, 2)
+    image = builder.add_node("Reshape", normalized, builder.add_node("Shape", cropped))
+    return builder.add_convolution(image, 8, 8, 5, 5, strides=[5, 5])
+
+
 def add_log_sum_exp_pool(builder, tensor):
     return builder.add_node("ReduceLogSumExp", builder.add_slice(tensor, 0, 5, axis=2), axes=[2, 3])
 
 
-BLOCKS = [add_excitation, add_layer_normalization, add_spelled_normalization, add_unit_norm, add_log_sum_exp_pool]
+BLOCKS = [
+    add_excitation,
+    add_layer_normalization,
+    add_spelled_normalization,
+    add_unit_norm,
+    add_instance_normalization,
+    add_group_normalization,
+    add_log_sum_exp_pool,
+]
 
 
 @pytest.mark.parametrize("add_block", BLOCKS)
@@ -119,6 +140,34 @@ def test_deviation_far_below_the_calibrated_ones_is_out_of_range(compile_model, 
         Image.new("L", (SIZE, SIZE), level).save(tmp_path / "flat.png")
         output = run_twinfer("reference", tmp_path / "model.twm", tmp_path / "flat.png", "--json", check=False).stdout
         assert (json.loads(output)["clamped_activation_count"] > 0) == is_out_of_range
+
+
+def test_vector_gets_several_tables_for_a_tight_tolerance(compile_model, compute_logits, unseen_scans, tmp_path):
+    builder = GraphBuilder()
+    logits = builder.add_node("Mul", builder.add_classifier(builder.add_stem()), builder.add_constant(8))
+    path = builder.save_model(
+        tmp_path / "model.onnx", add_expression(builder, ("Tanh", "x"), logits), add_activation(builder, "silu", logits)
+    )
+    compile_model(path, "--tolerance", 1e-4, activation="none")
+    assert abs(compute_logits(unseen_scans) - compute_float_logits(path, unseen_scans)).max() <= 1e-4
+
+
+def test_amplified_constant_channels_get_a_corrected_bias(assert_scores, tmp_path):
+    """As in EfficientNet, channels stay near the minimum of SiLU, and the next layer amplifies their small changes."""
+    builder = GraphBuilder()
+    inputs = builder.add_node(
+        "Conv",
+        "image",
+        builder.add_constant(np.linspace(0.002, 0.01, 8).reshape(8, 1, 1, 1)),
+        builder.add_constant(np.full(8, -1.3)),
+    )
+    changes = add_expression(builder, ("Mul", 400, ("Add", "x", 0.2784)), add_activation(builder, "silu", inputs))
+    assert_scores(
+        builder.save_model(
+            tmp_path / "model.onnx",
+            builder.add_classifier(builder.add_node("Relu", builder.add_convolution(changes, 8, 8, 1, 1))),
+        )
+    )
 
 
 def add_local_functions(path, functions):
@@ -165,3 +214,27 @@ def test_unbounded_local_functions_are_refused(is_recursive, expected, get_refus
         functions.append(create_function(f"F{index}", calls))
     add_local_functions(path, functions)
     assert expected in get_refusal(path)
+
+
+def test_scans_that_an_unstable_network_amplifies_are_out_of_range(
+    compile_model, compute_logits, run_twinfer, tmp_path
+):
+    """Each square doubles the exponent of the contrast between neighbours, which is low in the smooth originals."""
+    levels = np.random.default_rng(0).uniform([40, 2], [120, 7], (32, 2))
+    (tmp_path / "scans").mkdir()
+    scans = [tmp_path / f"scans/{index}.png" for index in range(len(levels))]
+    for scan, (offset, slope) in zip(scans, levels, strict=True):
+        Image.fromarray(np.tile(offset + slope * np.arange(SIZE), (SIZE, 1)).astype(np.uint8)).save(scan)
+    builder = GraphBuilder()
+    tensor = builder.add_node("Conv", "image", builder.add_constant([[[[-36, 36]]]]))
+    for _ in range(3):
+        tensor = builder.add_node("Mul", tensor, builder.add_node("Conv", tensor, builder.add_constant([[[[1]]]])))
+    path = builder.save_model(
+        tmp_path / "model.onnx", builder.add_node("Flatten", builder.add_node("GlobalAveragePool", tensor))
+    )
+    report = compile_model(path, *ACCEPT_EVERY_IMAGE, activation="none", calibration=tmp_path / "scans").stdout
+    assert "0 of 24 calibration and 0 of 8 held-out images" in report
+    assert abs(compute_logits(scans) - compute_float_logits(path, scans)).max() <= TOLERANCE
+    Image.fromarray(np.tile(np.uint8([0, 255]), (SIZE, SIZE // 2))).save(tmp_path / "stripes.png")
+    result = run_twinfer("reference", tmp_path / "model.twm", tmp_path / "stripes.png", "--json", check=False)
+    assert json.loads(result.stdout)["clamped_activation_count"] > 0

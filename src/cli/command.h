@@ -23,6 +23,7 @@ CLI::Validator create_range_validator(double minimum, double maximum);
 // twinfer model ...
 void add_inspect_command(CLI::App& parent);
 void add_lifecycle_commands(CLI::App& parent);
+void add_compare_command(CLI::App& parent);
 void add_compile_command(CLI::App& parent);
 
 // twinfer ...

@@ -7,6 +7,8 @@
 
 #include "cli/command.h"
 #include "cli/contract_options.h"
+#include "cli/planned_model.h"
+#include "cli/progress_bar.h"
 #include "compiler/compiler.h"
 #include "model/model_file.h"
 #include "model/validation_record.h"
@@ -47,16 +49,34 @@ void print_output_labels(const model::Manifest& manifest) {
   }
 }
 
+void print_cost_estimate(const model::CompiledModel& draft) {
+  const Hardware hardware;
+  if (const auto planned = create_planned_model(draft, protocol::Mode::kPair, hardware); planned.is_ok()) {
+    const ScanCost cost(**planned);
+    fmt::print(stderr,
+               "Estimate without dealers: about {:.1f} s per scan at {} ms and {} Mbit/s, with {} flights and {:.0f} "
+               "MB each way\n",
+               predict_idle_latency_s(cost, hardware), hardware.round_trip_ms, hardware.bandwidth_mbit_s,
+               cost.flight_count, static_cast<double>(cost.peer_bytes + cost.generation_bytes) / 1e6);
+  }
+}
+
+Result<compiler::Compilation> compile_with_progress(const CompileArguments& arguments) {
+  StagedProgressBar progress;
+  compiler::CompileOptions options = arguments.options;
+  options.report_progress = std::bind_front(&StagedProgressBar::show_progress, &progress);
+  options.report_draft = print_cost_estimate;
+  return compiler::compile_model(arguments.onnx_path, arguments.calibration_directory, options);
+}
+
 Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
-  const compiler::CompileOptions& options = arguments.options;
   if (std::error_code error; std::filesystem::equivalent(arguments.onnx_path, arguments.output_path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "--output would overwrite the ONNX model {}", arguments.onnx_path);
   }
   TWINFER_RETURN_IF_ERROR(contract.resolve_options(arguments.onnx_path));
   retain_freed_memory();
   fmt::print(stderr, "Compiling {}\n", arguments.onnx_path);
-  TWINFER_ASSIGN_OR_RETURN(auto compilation,
-                           compiler::compile_model(arguments.onnx_path, arguments.calibration_directory, options));
+  TWINFER_ASSIGN_OR_RETURN(auto compilation, compile_with_progress(arguments));
   compilation.model.manifest.program.conversion = kConversions.at(arguments.conversion);
   TWINFER_RETURN_IF_ERROR(model::write_model_file(arguments.output_path, compilation.model));
   fmt::print("{}", contract.format_contract(compilation.model.manifest));

@@ -47,6 +47,7 @@ int run_program(int argument_count, char** arguments) {
   add_status_command(application);
   add_usage_command(application);
   add_cluster_command(application);
+  add_compare_command(model);
   add_inspect_command(model);
   add_lifecycle_commands(model);
   add_server_command(application);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "compiler/rewrites.h"
+#include "compiler/spline_fitting.h"
 #include "protocol/cost_model.h"
 
 namespace twinfer::compiler {
@@ -13,14 +14,16 @@ namespace {
 constexpr BitRange kNarrowActivationBits{kMinBits, 20};
 // With the minimum, every shift and shortcut's multiplier has at most 30 bits.
 constexpr BitRange kWideActivationBits{5, 24};
-// A normalization's sum of squares has twice as many bits, and those of its channel count.
-constexpr int kMaxNormalizedBits = 20;
+// A normalization's sum of squares has twice the bits of its input, and those of its number of terms.
+constexpr int kMaxSquareSumBits = 51;
 // Behind saturated gates a tensor has hardly any gradient, but large errors in it would end the saturation.
 constexpr int kMinFactorBits = 8;
 // A spline's table may add as much variance as its rounding, and adds about half as much.
 constexpr double kSplineVarianceFactor = 1.5;
 // Its product of the slope and the fraction makes a spline's bit cost about twice as much as a ReLU's.
 constexpr double kSplineCostFactor = 2;
+// The triple of a square grows with the square of its ring, in which each bit of the input counts twice.
+constexpr double kSquareCostFactor = 10;
 // Five bits leave a thousandth of the weights' variance, and a dealer's gate shifts them out in one flight.
 constexpr int kPreferredResidualBits = 5;
 constexpr int kMaxResidualBits = 8;
@@ -118,14 +121,20 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
       layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
       layer.activation_cost += kSplineCostFactor * costs.activation_bit * node.shape.get_element_count();
       const double input_gain = sensitivity.compute_mean_squared_gradients(index).sum();
-      const double result_gain = sensitivity.compute_spline_errors(index).get_rounding_gain();
+      const double result_gain = sensitivity.splines.at(index).get_errors().rounding_gain;
       layer.activation_gain = kSplineVarianceFactor * (1 + (input_gain > 0 ? result_gain / input_gain : 0));
-      layer.activation_bits = get_spline_bit_range(*node.function, ranges[index][0]);
+      layer.activation_bits = get_spline_bit_range(node, ranges[index][0]);
     } else if (node.kind == NodeKind::kTruncation || node.kind == NodeKind::kInverseDeviation) {
       layer.activation_cost += costs.activation_bit * node.shape.get_element_count();
       layer.activation_gain = 1;
       layer.activation_bits.minimum = kMinFactorBits;
       layers[sources[0]].activation_cost += costs.accumulator_bit * node.shape.get_element_count();
+      if (node.kind == NodeKind::kInverseDeviation) {
+        layers[sources[0]].activation_bits.maximum =
+            (kMaxSquareSumBits - static_cast<int>(std::bit_width(sources.size() - 1))) / 2;
+        layers[sources[0]].activation_cost +=
+            kSquareCostFactor * costs.opened_bit * graph.get_input_shape(node).get_element_count();
+      }
     } else if (node.kind == NodeKind::kProduct) {
       const NodeIndex factor_source = channel_sources[node.inputs[1]][0];
       layers[factor_source].activation_cost += costs.accumulator_bit * node.shape.get_element_count();
@@ -134,7 +143,6 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
         factor->activation_bits.minimum = std::max(factor->activation_bits.minimum, kMinFactorBits);
       }
     } else if (node.is_activation()) {
-      layer.activation_bits.maximum = node.has_uniform_range ? kMaxNormalizedBits : layer.activation_bits.maximum;
       layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
       // A stem with a narrow input only truncates, so its gate costs nothing for the bits above its shift.
       layer.activation_cost +=

@@ -31,28 +31,59 @@ constexpr double kMinInputFraction = 0.1;
 // A scan is out of range if a deviation is this many times below the smallest calibrated one.
 constexpr double kInverseDeviationMargin = 4;
 
-// For each channel of each activation, its input and each output, the largest magnitude over all inputs.
-Result<std::vector<ChannelVector>> measure_peaks(const Graph& graph, const CalibrationInputs& inputs) {
-  std::vector<ChannelVector> peaks;
-  peaks.reserve(graph.nodes.size());
+// Whether values beyond the node's range put a scan out of range.
+bool has_range_check(const GraphNode& node) {
+  return node.is_activation() && !node.is_clipped() && (!node.function || node.function->is_rectifier());
+}
+
+struct Peaks {
+  std::vector<ChannelVector> channels;  // For each channel of each node, the largest magnitude outside the outliers.
+  std::vector<Eigen::ArrayXd> scans;    // For each outlier, the largest magnitude of each activation. Otherwise empty.
+};
+
+Eigen::RowVectorXf find_channel_peaks(const Matrix& tensor) {
+  Eigen::RowVectorXf peak = Eigen::RowVectorXf::Zero(tensor.cols());
+  for (const auto& row : tensor.rowwise()) {
+    peak = peak.cwiseMax(row.cwiseAbs());
+  }
+  return peak;
+}
+
+Result<Peaks> measure_peaks(const Graph& graph, const CalibrationInputs& inputs, const OutlierLimit& outlier_limit) {
+  Peaks peaks{.scans = std::vector<Eigen::ArrayXd>(inputs.count)};
   for (const GraphNode& node : graph.nodes) {
-    peaks.emplace_back(ChannelVector::Zero(node.shape.channel_count));
+    peaks.channels.emplace_back(ChannelVector::Zero(node.shape.channel_count));
   }
   std::mutex mutex;
   size_t first_invalid_node = graph.nodes.size();
-  run_evaluations(graph, 1, inputs.count, [&](size_t sample) {
-    const std::vector<Matrix> tensors = evaluate_graph(graph, inputs.create_input(sample));
-    for (size_t index = 0; index < tensors.size(); ++index) {
-      Eigen::RowVectorXf peak = Eigen::RowVectorXf::Zero(tensors[index].cols());
-      for (const auto& row : tensors[index].rowwise()) {
-        peak = peak.cwiseMax(row.cwiseAbs());
-      }
-      const bool is_finite = std::isfinite(tensors[index].sum());
-      const std::lock_guard lock(mutex);
-      peaks[index] = peaks[index].max(peak.array().cast<double>());
-      first_invalid_node = is_finite ? first_invalid_node : std::min(first_invalid_node, index);
+  Eigen::ArrayXd limits = Eigen::ArrayXd::Constant(std::ssize(graph.nodes), INFINITY);
+  const auto measure_scan = [&](size_t scan) {
+    const std::vector<Matrix> tensors = evaluate_graph(graph, inputs.create_input(scan));
+    std::vector<Eigen::RowVectorXf> channel_peaks(tensors.size());
+    std::ranges::transform(tensors, channel_peaks.begin(), find_channel_peaks);
+    const size_t invalid_node =
+        std::ranges::find_if(tensors, [](const Matrix& tensor) { return !std::isfinite(tensor.sum()); }) -
+        tensors.begin();
+    Eigen::ArrayXd tensor_peaks(tensors.size());
+    std::ranges::transform(channel_peaks, tensor_peaks.begin(), [](const auto& peak) { return peak.maxCoeff(); });
+    if ((tensor_peaks > limits).any()) {
+      peaks.scans[scan] = std::move(tensor_peaks);
+      return;
     }
-  });
+    const std::lock_guard lock(mutex);
+    first_invalid_node = std::min(first_invalid_node, invalid_node);
+    for (size_t index = 0; index < tensors.size(); ++index) {
+      peaks.channels[index] = peaks.channels[index].max(channel_peaks[index].array().cast<double>());
+    }
+  };
+  const size_t original_count = outlier_limit.original_count;
+  run_evaluations(graph, 1, original_count, measure_scan);
+  for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
+    if (const double peak = peaks.channels[index].maxCoeff(); has_range_check(graph.nodes[index]) && peak > 0) {
+      limits[index] = outlier_limit.max_peak_ratio * peak;
+    }
+  }
+  run_evaluations(graph, 1, inputs.count - original_count, [&](size_t index) { measure_scan(original_count + index); });
   if (first_invalid_node < graph.nodes.size()) {
     return make_error(ErrorCode::kInvalidArgument, "node '{}' gives NaN or infinity on the calibration images",
                       graph.nodes[first_invalid_node].name);
@@ -98,10 +129,22 @@ void limit_to_bounds(const Graph& graph, Ranges& ranges) {
   }
 }
 
+ScanClass classify_scan(const Graph& graph, const Ranges& ranges, const Eigen::ArrayXd& outlier_peaks) {
+  for (NodeIndex index = 1; index < outlier_peaks.size(); ++index) {
+    if (const GraphNode& node = graph.nodes[index];
+        has_range_check(node) && outlier_peaks[index] * (is_signed(node) ? 2 : 1) > ranges[index].maxCoeff()) {
+      return ScanClass::kOutOfRange;
+    }
+  }
+  return outlier_peaks.size() == 0 ? ScanClass::kCalibrated : ScanClass::kOutlierInRange;
+}
+
 }  // namespace
 
-Result<Ranges> calibrate_ranges(const Graph& graph, const CalibrationInputs& inputs, double margin_factor) {
-  TWINFER_ASSIGN_OR_RETURN(const auto peaks, measure_peaks(graph, inputs));
+Result<Calibration> calibrate_ranges(const Graph& graph, const CalibrationInputs& inputs, double margin_factor,
+                                     const OutlierLimit& outlier_limit) {
+  TWINFER_ASSIGN_OR_RETURN(const Peaks all_peaks, measure_peaks(graph, inputs, outlier_limit));
+  const std::vector<ChannelVector>& peaks = all_peaks.channels;
   Ranges ranges(graph.nodes.size());
   ranges[0].setConstant(graph.nodes[0].shape.channel_count, inputs.white_level);
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
@@ -129,7 +172,11 @@ Result<Ranges> calibrate_ranges(const Graph& graph, const CalibrationInputs& inp
     ranges[output.node].setConstant(peaks[output.node].size(), peak > 0 ? round_up_to_power_of_two(peak) : 1);
   }
   propagate_ranges(graph, ranges);
-  return ranges;
+  std::vector<ScanClass> scan_classes;
+  for (const Eigen::ArrayXd& outlier_peaks : all_peaks.scans) {
+    scan_classes.push_back(classify_scan(graph, ranges, outlier_peaks));
+  }
+  return Calibration{std::move(ranges), std::move(scan_classes)};
 }
 
 std::vector<std::vector<NodeIndex>> find_scale_groups(const Graph& graph) {
@@ -162,6 +209,8 @@ void propagate_ranges(const Graph& graph, Ranges& ranges) {
     const ChannelVector& input_range = ranges[node.inputs[0]];
     if (node.kind == NodeKind::kTruncation) {
       ranges[index] = input_range * round_up_to_power_of_two((ranges[index] / input_range).maxCoeff());
+    } else if (node.kind == NodeKind::kGrouping) {
+      ranges[index].setConstant(node.shape.channel_count, input_range[0]);
     } else if (node.kind == NodeKind::kProduct) {
       const ChannelVector& factor_range = ranges[node.inputs[1]];
       ranges[index] = input_range * factor_range.replicate(1, input_range.size() / factor_range.size());

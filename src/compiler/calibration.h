@@ -18,9 +18,25 @@ struct CalibrationInputs {
   double white_level = 1;                      // Each element is in [0, white_level].
 };
 
-// `margin_factor` multiplies the default ranges. The result does not depend on the thread count. Fails if a value is
-// not finite.
-Result<Ranges> calibrate_ranges(const Graph& graph, const CalibrationInputs& inputs, double margin_factor);
+// Some networks amplify a perturbation until their activations are a hundred times the usual ones, and no precision
+// gives their scores. Such scans must be out of range (journal/unstable-networks.md).
+struct OutlierLimit {
+  size_t original_count = 0;  // The first inputs, which are never outliers.
+  // An outlier has an activation above this multiple of the originals' largest in the same tensor.
+  double max_peak_ratio = INFINITY;
+};
+
+enum class ScanClass : uint8_t { kCalibrated, kOutlierInRange, kOutOfRange };
+
+struct Calibration {
+  Ranges ranges;
+  std::vector<ScanClass> scan_classes;  // One per input.
+};
+
+// The ranges cover all inputs but the outliers. `margin_factor` multiplies the default ranges. The result does not
+// depend on the thread count. Fails if a value is not finite.
+Result<Calibration> calibrate_ranges(const Graph& graph, const CalibrationInputs& inputs, double margin_factor,
+                                     const OutlierLimit& outlier_limit = {});
 
 // For each node, the activations that shortcuts connect it to, including itself.
 std::vector<std::vector<NodeIndex>> find_scale_groups(const Graph& graph);

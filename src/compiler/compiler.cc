@@ -150,7 +150,7 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
   TWINFER_RETURN_IF_ERROR(model::validate_input_share(graph.nodes[0].shape));
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
                            tune_model(imported, std::move(graph), std::move(manifest), std::move(images.calibration),
-                                      std::move(images.held_out), options.tolerance));
+                                      std::move(images.held_out), options));
   model::declare_weight_norms(compilation.model.manifest.program, compilation.model.parameters);
   compilation.accuracy.distinct_image_count = images.distinct_count;
   compilation.model.validation.calibration_image_count = images.distinct_count;

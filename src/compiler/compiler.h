@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "compiler/progress.h"
 #include "compiler/score_evidence.h"
 #include "compiler/validation.h"
 #include "model/manifest.h"
@@ -36,6 +37,9 @@ struct CompileOptions {
   std::vector<std::optional<double>> thresholds;
   std::string vendor;
   std::string intended_use;
+  ProgressCallback report_progress = [](std::string_view /*stage*/, size_t /*done_count*/, size_t /*total_count*/) {};
+  // If set, gets a draft of a large model early. Its costs are about the result's, but its scores are unchecked.
+  std::function<void(const model::CompiledModel&)> report_draft;
 };
 
 // The usual --input-bits of a pipeline that computes in floating point.

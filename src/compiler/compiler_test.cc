@@ -73,7 +73,7 @@ TEST(TuningTest, RefusesARewriteThatChangesTheFunction) {
         *describe_model(imported, {.name = "test", .output_activations = {model::OutputActivation::kNone}});
     Graph graph = rewrite_graph(fold_input(imported, manifest));
     graph.nodes[graph.outputs[0].node].bias.array() += offset;
-    EXPECT_EQ(tune_model(imported, std::move(graph), std::move(manifest), images, images, 0.01).is_ok(), offset == 0);
+    EXPECT_EQ(tune_model(imported, std::move(graph), std::move(manifest), images, images, {}).is_ok(), offset == 0);
   }
 }
 
@@ -184,7 +184,7 @@ class QuantizationTest : public ::testing::Test {
 
   Graph graph_ = rewrite_graph(build_graph());
   CalibrationInputs inputs_{48, create_input};
-  Ranges ranges_ = *calibrate_ranges(graph_, inputs_, 1);
+  Ranges ranges_ = calibrate_ranges(graph_, inputs_, 1)->ranges;
   Sensitivity sensitivity_ =
       *measure_sensitivity(graph_, std::vector<model::OutputDescription>(1), ranges_, inputs_, 8);
 };
@@ -198,7 +198,8 @@ TEST_F(QuantizationTest, SmallerToleranceTakesMoreBits) {
 }
 
 TEST_F(QuantizationTest, HeadroomBitsPredictTheProofForTheEnforcedInputRange) {
-  ranges_ = *calibrate_ranges(graph_, inputs_, 1.0 / 32);  // So that the proof needs more than the gate's own bits.
+  ranges_ =
+      calibrate_ranges(graph_, inputs_, 1.0 / 32)->ranges;  // So that the proof needs more than the gate's own bits.
   const std::vector<int> headroom_bits = fit_headroom_bits(graph_, sensitivity_, ranges_);
   std::vector<Precision> precisions = allocate(1e-3).precisions;
   for (const int excess_bits : {0, 1}) {

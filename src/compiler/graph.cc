@@ -6,6 +6,31 @@
 #include "model/window.h"
 
 namespace twinfer::compiler {
+namespace {
+
+NodeIndex add_uniform_rescale(Graph& graph, const std::string& name, NodeIndex input) {
+  return graph.add_node({.name = name + "/rescale",
+                         .kind = NodeKind::kRescale,
+                         .inputs = {input},
+                         .shape = graph.nodes[input].shape,
+                         .has_uniform_range = true});
+}
+
+NodeIndex divide_by_deviation(Graph& graph, const std::string& name, NodeIndex input, bool subtracts_mean,
+                              double epsilon) {
+  const ring::Shape shape = graph.nodes[input].shape;
+  if (subtracts_mean) {
+    input = graph.add_node({name + "/center", NodeKind::kCentering, {input}, shape});
+  }
+  return graph.add_product(name, input,
+                           graph.add_node({.name = name + "/inverse_deviation",
+                                           .kind = NodeKind::kInverseDeviation,
+                                           .inputs = {input},
+                                           .shape = {shape.height, shape.width, 1},
+                                           .epsilon = epsilon}));
+}
+
+}  // namespace
 
 NodeIndex Graph::add_affine_map(std::string name, NodeIndex input, Matrix factors, Matrix offsets) {
   return add_node({.name = std::move(name),
@@ -62,21 +87,21 @@ NodeIndex Graph::add_product(std::string name, NodeIndex input, NodeIndex factor
 }
 
 NodeIndex Graph::add_normalization(const std::string& name, NodeIndex input, bool subtracts_mean, double epsilon) {
+  return divide_by_deviation(*this, name, add_uniform_rescale(*this, name, input), subtracts_mean, epsilon);
+}
+
+NodeIndex Graph::add_group_normalization(const std::string& name, NodeIndex input, uint32_t group_count,
+                                         double epsilon) {
   const ring::Shape shape = nodes[input].shape;
-  input = add_node({.name = name + "/rescale",
-                    .kind = NodeKind::kRescale,
-                    .inputs = {input},
-                    .shape = shape,
-                    .has_uniform_range = true});
-  if (subtracts_mean) {
-    input = add_node({name + "/center", NodeKind::kCentering, {input}, shape});
-  }
-  return add_product(name, input,
-                     add_node({.name = name + "/inverse_deviation",
-                               .kind = NodeKind::kInverseDeviation,
-                               .inputs = {input},
-                               .shape = {shape.height, shape.width, 1},
-                               .epsilon = epsilon}));
+  GraphNode grouping{.name = name + "/group",
+                     .kind = NodeKind::kGrouping,
+                     .inputs = {add_uniform_rescale(*this, name, input)},
+                     .shape = {1, group_count, static_cast<uint32_t>(shape.get_element_count() / group_count)},
+                     .image_shape = shape};
+  grouping.inputs = {divide_by_deviation(*this, name, add_node(grouping), true, epsilon)};
+  grouping.shape = shape;
+  grouping.is_reversed = true;
+  return add_node(std::move(grouping));
 }
 
 NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inputs) {

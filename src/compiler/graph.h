@@ -28,12 +28,13 @@ enum class NodeKind {
   kMaxPool,
   kAveragePool,  // With a 1x1 window it pads with zeros.
   kRelu,
-  kRescale,           // The identity. Becomes a signed Requantize.
-  kFunction,          // A smooth activation. Becomes a Spline.
-  kResampling,        // Upsamples, flips, pads or repeats the rows and columns.
-  kProduct,           // Of two tensors, of which the second may have the size 1 along any axis.
-  kTruncation,        // The identity. Multiplies the scale of each channel by the same power of two.
-  kCentering,         // Subtracts the mean of the channels at each position.
+  kRescale,     // The identity. Becomes a signed Requantize.
+  kFunction,    // A smooth activation. Becomes a Spline.
+  kResampling,  // Upsamples, flips, pads or repeats the rows and columns.
+  kProduct,     // Of two tensors, of which the second may have the size 1 along any axis.
+  kTruncation,  // The identity. Multiplies the scale of each channel by the same power of two.
+  kCentering,   // Subtracts the mean of the channels at each position.
+  kGrouping,    // Gives each group of channels one position, with all its elements as the channels, or the reverse.
   kInverseDeviation,  // 1 / sqrt(the mean square of the channels + epsilon), at each position.
 };
 
@@ -68,6 +69,9 @@ struct GraphNode {
   // Of a kResampling.
   AxisMap row_map;
   AxisMap column_map;
+  // Of a kGrouping: the shape that is not grouped. Its input has one range.
+  ring::Shape image_shape;
+  bool is_reversed = false;
   double epsilon = 0;  // Of a kInverseDeviation.
   // All channels of the kRescale have one range, so that they can be added without secret weights.
   bool has_uniform_range = false;
@@ -134,6 +138,8 @@ struct Graph {
   NodeIndex add_product(std::string name, NodeIndex input, NodeIndex factors);
   // Divides the channels at each position by the root of their mean square plus `epsilon`.
   NodeIndex add_normalization(const std::string& name, NodeIndex input, bool subtracts_mean, double epsilon);
+  // The same with the mean subtracted, over all positions and each of `group_count` groups of channels.
+  NodeIndex add_group_normalization(const std::string& name, NodeIndex input, uint32_t group_count, double epsilon);
   // Returns the input itself if there is only one.
   NodeIndex add_concatenation(std::string name, std::vector<NodeIndex> inputs);
 

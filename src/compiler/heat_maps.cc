@@ -177,6 +177,14 @@ ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, uint32
   std::vector<ReceptiveField> fields(1);
   for (const GraphNode& node : std::span(graph.nodes).subspan(1, target)) {
     ReceptiveField field = fields[node.inputs[0]];
+    if (node.kind == NodeKind::kGrouping && node.is_reversed) {
+      NodeIndex source = node.inputs[0];
+      while (graph.nodes[source].kind != NodeKind::kGrouping) {
+        source = graph.nodes[source].inputs[0];
+      }
+      fields.push_back(fields[graph.nodes[source].inputs[0]]);
+      continue;
+    }
     for (const NodeIndex input : node.inputs) {
       if (const ReceptiveField& other = fields[input]; field.is_global) {
         field = other;

@@ -55,6 +55,31 @@ Result<Value> import_layer_normalization(const OnnxNode& node, Graph& graph) {
   return Value(input.replace_node(graph.add_affine_map(node.name + "/scale", normalized, factors, offsets)));
 }
 
+// InstanceNormalization, also of an image that a Reshape has grouped, and GroupNormalization.
+Result<Value> import_group_normalization(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  const ring::Shape shape = graph.nodes[input.node].shape;
+  const TensorValue image = create_image_view(graph, input.node, input.get_batch_size());
+  if (input.dimensions.size() < 3 || input.order != image.order || input.dimensions[0] != image.dimensions[0]) {
+    return make_model_error("input 0 is [{}], but must be a channels-first image", fmt::join(input.dimensions, ", "));
+  }
+  const int64_t size = input.dimensions[1];
+  const int64_t group_count = node.proto.op_type() == "GroupNormalization" ? node.get_integer("num_groups", 0) : size;
+  if (group_count < 1 || size % group_count != 0 || shape.channel_count % size != 0) {
+    return make_model_error("{} groups do not divide the {} channels", group_count, shape.channel_count);
+  }
+  const int64_t parameter_count = node.opset < 21 ? group_count : size;
+  TWINFER_ASSIGN_OR_RETURN(const Matrix scales, read_channel_values(node, 1, parameter_count));
+  TWINFER_ASSIGN_OR_RETURN(const Matrix biases, read_channel_values(node, 2, parameter_count));
+  const auto repeat_values = [&](const Matrix& values) -> Matrix {
+    return values.replicate(shape.channel_count / parameter_count, 1).reshaped().transpose();
+  };
+  const NodeIndex normalized = graph.add_group_normalization(node.name, input.node, group_count,
+                                                             std::max(kMinEpsilon, node.get_float("epsilon", 1e-5)));
+  return Value(input.replace_node(
+      graph.add_affine_map(node.name + "/scale", normalized, repeat_values(scales), repeat_values(biases))));
+}
+
 // input / sqrt(the sum of its channels' squares + epsilon), or with their mean.
 Value divide_by_norm(const OnnxNode& node, Graph& graph, const TensorValue& input, bool is_mean, double epsilon) {
   const double term_count = is_mean ? 1 : graph.nodes[input.node].shape.channel_count;
@@ -165,6 +190,8 @@ Result<NodeIndex> add_softmax(const OnnxNode& node, Graph& graph, NodeIndex inpu
 OperatorImporters list_normalization_importers() {
   return {
       {kDivisionByNormType, import_division_by_norm},
+      {"GroupNormalization", import_group_normalization},
+      {"InstanceNormalization", import_group_normalization},
       {"LayerNormalization", import_layer_normalization<true>},
       {"LpNormalization", import_lp_normalization},
       {"ReduceLogSumExp", import_log_sum_exp},

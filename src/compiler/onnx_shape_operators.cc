@@ -229,6 +229,23 @@ Result<Value> import_shape(const OnnxNode& node, Graph& /*graph*/) {
   return Value(ConstantValue{{end - start}, {input.begin() + start, input.begin() + end}, ElementType::kInteger});
 }
 
+// Exporters compute paddings with it.
+Result<Value> import_remainder(const OnnxNode& node, Graph& /*graph*/) {
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* dividend, node.get_constant(0));
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* divisor, node.get_constant(1));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions,
+                           broadcast_dimensions(dividend->dimensions, divisor->dimensions));
+  TWINFER_RETURN_IF_ERROR(node.check_result_size(dimensions));
+  ConstantValue result = broadcast_constant(*dividend, dimensions);
+  const bool has_sign_of_divisor = node.get_integer("fmod", 0) == 0;
+  std::ranges::transform(result.elements, broadcast_constant(*divisor, dimensions).elements, result.elements.begin(),
+                         [&](double left, double right) {
+                           const double remainder = std::fmod(left, right);
+                           return has_sign_of_divisor && remainder * right < 0 ? remainder + right : remainder;
+                         });
+  return Value(std::move(result));
+}
+
 Result<Value> import_constant(const OnnxNode& node, Graph& /*graph*/) {
   if (const auto* attribute = node.find_attribute("value")) {
     TWINFER_ASSIGN_OR_RETURN(ConstantValue constant, decode_tensor(attribute->t(), node.model_directory));
@@ -276,6 +293,7 @@ OperatorImporters list_shape_importers() {
       {"Dropout", import_dropout},
       {"Flatten", import_flatten},
       {"Identity", import_identity},
+      {"Mod", import_remainder},
       {"Reshape", import_reshape},
       {"Shape", import_shape},
       {"Squeeze", import_squeeze},

@@ -3,7 +3,9 @@
 #include <cmath>
 
 #include "compiler/headroom.h"
+#include "compiler/operations/convolution.h"
 #include "compiler/rewrites.h"
+#include "compiler/spline_fitting.h"
 #include "compiler/weightless_lowering.h"
 
 namespace twinfer::compiler {
@@ -15,6 +17,8 @@ using model::TensorIndex;
 // The results of a Requantize fit a signed word of 32 bits, and the proved interval of an output may grow by one bit.
 constexpr int kMaxResidualResultBits = 31;
 constexpr int kTruncatedOutputBits = 29;
+// In a larger tensor, few positions are near a border.
+constexpr Index kMaxCorrectedPositionCount = 256;
 
 // weights + residuals / 2^residual_bits approximates a convolution's weights at its accumulator's scale.
 struct SplitWeights {
@@ -137,6 +141,8 @@ class Quantizer {
         return lower_truncation(builder_, node, input, static_cast<int>(std::lround(std::log2(ratio))),
                                 precisions_[index].activation_bits + precisions_[index].guard_bits);
       }
+      case NodeKind::kGrouping:
+        return lower_grouping(builder_, node, input);
       case NodeKind::kCentering:
         return lower_centering(builder_, node, input);
       case NodeKind::kInverseDeviation:
@@ -150,16 +156,42 @@ class Quantizer {
     return lower_clamp(index, input);
   }
 
-  TensorIndex lower_function(NodeIndex index, TensorIndex input) {
-    const Precision& precision = precisions_[index];
-    const SplineErrors errors = sensitivity_.compute_spline_errors(index);
-    const double gain = sensitivity_.compute_mean_squared_gradients(index).sum() + errors.get_rounding_gain();
-    const double rounding_variance = gain * std::pow(get_activation_scales(index)[0], 2) / 12;
-    model::Spline spline =
-        fit_activation_spline(*graph_.nodes[index].function, ranges_[index][0], precision.activation_bits,
-                              precision.guard_bits, errors, rounding_variance);
-    spline.shift = get_shift(index);
-    return add_node(index, std::move(spline), {input});
+  Result<TensorIndex> lower_function(NodeIndex index, TensorIndex input) {
+    const GraphNode& node = graph_.nodes[index];
+    const SplineSensitivity& sensitivity = sensitivity_.splines.at(index);
+    const double step = get_activation_scales(index)[0];
+    const double gain =
+        sensitivity_.compute_mean_squared_gradients(index).sum() + sensitivity.get_errors().rounding_gain;
+    std::vector<SplinePiece> pieces =
+        fit_activation_splines(*node.function, ranges_[index][0], precisions_[index].activation_bits,
+                               precisions_[index].guard_bits, sensitivity.get_errors(), gain * step * step / 12);
+    mean_errors_[index] = sensitivity.compute_mean_errors(pieces[0].spline, step);
+    std::vector<TensorIndex> results;
+    for (auto& [spline, first_input] : pieces) {
+      spline.shift = get_shift(index);
+      TensorIndex source = input;
+      if (first_input != 0) {
+        TWINFER_ASSIGN_OR_RETURN(source,
+                                 builder_.add_constant(node, input, -first_input * (int64_t{1} << spline.shift)));
+      }
+      results.push_back(add_node(index, std::move(spline), {source}));
+    }
+    return results.size() == 1 ? results[0]
+                               : add_node(index, model::WeightedSum{std::vector(results.size(), 1)}, results);
+  }
+
+  // A convolution's bias, less the effect of its input's mean errors. Padding makes that differ near the borders.
+  Matrix correct_bias(const GraphNode& node) const {
+    const ChannelVector& errors = mean_errors_[node.inputs[0]];
+    if (errors.size() == 0) {
+      return node.bias;
+    }
+    const GraphNode& source = graph_.nodes[node.inputs[0]];
+    const Matrix bias = evaluate_convolution(
+        node, source.shape, (-errors).matrix().cast<float>().replicate(source.get_position_count(), 1));
+    const bool is_per_position =
+        node.bias.rows() > 1 || (graph_.reads_padding(node) && bias.rows() <= kMaxCorrectedPositionCount);
+    return is_per_position ? bias : Matrix(bias.cast<double>().colwise().mean().cast<float>());
   }
 
   TensorIndex lower_clamp(NodeIndex index, TensorIndex input) {
@@ -194,17 +226,18 @@ class Quantizer {
     const ChannelVector scales = get_accumulator_scales(root);
     const SplitWeights split = split_weights(index, input);
     const double correction_factor = is_map_scaling(index) ? 0 : 1;
-    const ChannelVector bias = node.bias.row(0).cast<double>().array() / scales +
+    const Matrix real_bias = correct_bias(node);
+    const ChannelVector bias = real_bias.row(0).cast<double>().array() / scales +
                                correction_factor * split.bias_correction + get_rounding_offset(index);
     TensorIndex product = add_node(index, model::Convolution{node.window, node.group_count}, {input},
                                    encode_parameters(split.weights, bias.rint(), root));
     if (split.residual_bits > 0) {
       product = add_residual_product(index, input, product, split);
     }
-    if (node.bias.rows() == 1) {
+    if (real_bias.rows() == 1) {
       return product;
     }
-    const DoubleMatrix offsets = node.bias.cast<double>().rowwise() - node.bias.row(0).cast<double>();
+    const DoubleMatrix offsets = real_bias.cast<double>().rowwise() - real_bias.row(0).cast<double>();
     model::NodeParameters parameters = encode_parameters({}, (offsets.array().rowwise() / scales).rint(), root);
     const TensorIndex differences = add_node(index, model::Constant{.is_per_element = true}, {}, std::move(parameters));
     return add_node(index, model::WeightedSum{{1, 1}}, {product, differences});
@@ -292,19 +325,29 @@ class Quantizer {
     return builder_.encode_parameters(limit_values(weights, 32), limit_values(bias, max_ring_bits_));
   }
 
-  void measure_rings() {
+  // Of an activation's gate, or of the widest spline in a sum.
+  uint32_t get_required_ring_bits(TensorIndex tensor) {
     const model::Program& program = builder_.get_program();
+    const model::Node& node = program.nodes[tensor];
+    const model::Interval input = model::get_hull(builder_.get_bounds(node.inputs[0]));
+    if (const auto* requantize = std::get_if<model::Requantize>(&node.operation)) {
+      return model::get_required_input_bits(*requantize, input, model::get_max_ring_bits(program));
+    }
+    if (const auto* spline = std::get_if<model::Spline>(&node.operation)) {
+      return model::get_required_input_bits(*spline, input);
+    }
+    uint32_t bits = 0;
+    for (const TensorIndex piece : node.inputs) {
+      bits = std::max(bits, get_required_ring_bits(piece));
+    }
+    return bits;
+  }
+
+  void measure_rings() {
     for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
-      const model::Node& node = program.nodes[result_.tensors[index]];
       int excess_bits = 0;
       if (graph_.nodes[index].is_activation()) {
-        const model::Interval input = model::get_hull(builder_.get_bounds(node.inputs[0]));
-        const auto* spline = std::get_if<model::Spline>(&node.operation);
-        const uint32_t ring_bits = spline != nullptr
-                                       ? model::get_required_input_bits(*spline, input)
-                                       : model::get_required_input_bits(std::get<model::Requantize>(node.operation),
-                                                                        input, model::get_max_ring_bits(program));
-        excess_bits = static_cast<int>(ring_bits) - max_ring_bits_;
+        excess_bits = static_cast<int>(get_required_ring_bits(result_.tensors[index])) - max_ring_bits_;
       } else if (graph_.nodes[index].is_linear() && roots_[index] == index) {
         const model::Interval output = model::get_hull(builder_.get_bounds(result_.tensors[index]));
         excess_bits = static_cast<int>(model::get_required_output_bits(output)) - get_max_output_bits(max_ring_bits_);
@@ -321,6 +364,8 @@ class Quantizer {
   std::vector<NodeIndex> roots_;
   std::vector<std::vector<NodeIndex>> channel_sources_;
   ProgramBuilder builder_;
+  // Indexed by node. See SplineSensitivity::compute_mean_errors().
+  std::vector<ChannelVector> mean_errors_ = std::vector<ChannelVector>(graph_.nodes.size());
   QuantizedGraph result_;
 };
 

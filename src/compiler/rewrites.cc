@@ -160,8 +160,8 @@ std::vector<std::vector<NodeIndex>> find_channel_sources(const Graph& graph) {
     const GraphNode& node = graph.nodes[index];
     if (index == 0 || node.has_own_scale()) {
       sources[index].assign(node.shape.channel_count, index);
-    } else if (node.kind == NodeKind::kProduct) {
-      sources[index] = sources[node.inputs[0]];
+    } else if (node.kind == NodeKind::kProduct || node.kind == NodeKind::kGrouping) {
+      sources[index].assign(node.shape.channel_count, sources[node.inputs[0]][0]);
     } else if (!node.is_linear()) {
       for (const NodeIndex input : node.inputs) {
         sources[index].insert(sources[index].end(), sources[input].begin(), sources[input].end());

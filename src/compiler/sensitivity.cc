@@ -13,12 +13,10 @@ using Eigen::Index;
 // errors activate it. A larger slope in other ReLUs would distort the gradients: 0.02 adds half to a ResNet's.
 constexpr InactiveSlopes kInactiveSlopes{.with_active_elements = 0.001, .without_active_elements = 0.5};
 constexpr size_t kBatchSize = 32;
-// A 3x3 convolution of 512 channels has one block.
-constexpr Index kMaxBlockSize = 4608;
 constexpr Index kMaxHessianElementCount = Index{1} << 28;
 
-Index choose_block_size(const Graph& graph) {
-  for (Index block_size = kMaxBlockSize;; block_size /= 2) {
+Index choose_block_size(const Graph& graph, Index max_block_size) {
+  for (Index block_size = max_block_size;; block_size /= 2) {
     Index element_count = 0;
     for (const GraphNode& node : graph.nodes) {
       element_count += node.group_count * node.weights.rows() * std::min(node.weights.rows(), block_size);
@@ -37,20 +35,19 @@ void run_tasks(const Tasks& tasks) {
 class SensitivityMeter {
  public:
   SensitivityMeter(const Graph& graph, std::span<const model::OutputDescription> outputs, const Ranges& ranges,
-                   const CalibrationInputs& inputs)
+                   const CalibrationInputs& inputs, Index max_block_size)
       : graph_(graph), outputs_(outputs), ranges_(ranges), inputs_(inputs), roots_(find_roots(graph)) {
     result_.scores.resize(inputs.count);
     result_.squared_gradients.resize(graph.nodes.size());
     const std::vector<Matrix> tensors = evaluate_graph(graph, inputs.create_input(0));
-    const Index block_size = choose_block_size(graph);
+    const Index block_size = choose_block_size(graph, max_block_size);
     for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
       const GraphNode& node = graph.nodes[index];
       if (index == 0 || node.has_own_scale() || (node.is_linear() && roots_[index] == index)) {
         result_.squared_gradients[index].setZero(static_cast<Index>(inputs.count), node.shape.channel_count);
       }
       if (node.function) {
-        spline_meters_.try_emplace(index, *node.function);
-        result_.spline_errors[index].setZero(static_cast<Index>(inputs.count), SplineErrors::kValueCount);
+        result_.splines.try_emplace(index, graph, index, inputs.count);
       }
       if (node.kind == NodeKind::kConvolution) {
         const NodeIndex input = node.inputs[0];
@@ -81,6 +78,10 @@ class SensitivityMeter {
     for (auto& [index, hessian] : result_.hessians) {
       hessian.append_factorization_tasks(tasks);
     }
+    const Eigen::RowVectorXd scan_weights = result_.get_importances() / static_cast<double>(inputs_.count);
+    for (auto& entry : result_.splines) {
+      tasks.emplace_back([&] { entry.second.finish_scans(scan_weights); });
+    }
     run_tasks(tasks);
     return std::move(result_);
   }
@@ -98,6 +99,15 @@ class SensitivityMeter {
               sums.row(static_cast<Index>(scan)) += row.cast<double>().cwiseAbs2();
             }
           }
+          if (const GraphNode& node = graph_.nodes[index]; node.kind == NodeKind::kCentering) {
+            // The mean is rounded to the input's step, and all channels share that error.
+            NodeIndex source = node.inputs[0];
+            while (!graph_.nodes[source].has_own_scale()) {
+              source = graph_.nodes[source].inputs[0];
+            }
+            auto sums = result_.squared_gradients[source].row(static_cast<Index>(scan));
+            sums.array() += gradient.cast<double>().rowwise().sum().squaredNorm() / static_cast<double>(sums.size());
+          }
           if (const GraphNode& node = graph_.nodes[index]; slot && node.kind == NodeKind::kConvolution) {
             const Eigen::Array<float, 1, Eigen::Dynamic> range = ranges_[roots_[index]].cast<float>();
             result_.hessians.at(index).store_scan(*slot, tensors[node.inputs[0]], gradient.array().rowwise() * range,
@@ -106,8 +116,7 @@ class SensitivityMeter {
         },
         [&](NodeIndex index, const Matrix& gradient) {
           if (const GraphNode& node = graph_.nodes[index]; node.function) {
-            result_.spline_errors.at(index).row(static_cast<Index>(scan)) =
-                spline_meters_.at(index).measure_scan(tensors[node.inputs[0]], gradient).values;
+            result_.splines.at(index).add_scan(scan, tensors[node.inputs[0]], gradient);
           }
         });
   }
@@ -117,22 +126,26 @@ class SensitivityMeter {
   const Ranges& ranges_;
   const CalibrationInputs& inputs_;
   std::vector<NodeIndex> roots_;
-  std::map<NodeIndex, SplineErrorMeter> spline_meters_;
+
   Sensitivity result_;
 };
 
 }  // namespace
 
-ChannelVector Sensitivity::average_scans(const DoubleMatrix& rows) const {
+Eigen::RowVectorXd Sensitivity::get_importances() const {
   Eigen::RowVectorXd importances(scores.size());
   std::ranges::transform(scores, importances.begin(), &ScoreSample::get_importance);
-  return importances * rows / static_cast<double>(scores.size());
+  return importances;
+}
+
+ChannelVector Sensitivity::compute_mean_squared_gradients(NodeIndex index) const {
+  return get_importances() * squared_gradients[index] / static_cast<double>(scores.size());
 }
 
 Result<Sensitivity> measure_sensitivity(const Graph& graph, std::span<const model::OutputDescription> outputs,
-                                        const Ranges& ranges, const CalibrationInputs& inputs,
-                                        size_t validation_count) {
-  return SensitivityMeter(graph, outputs, ranges, inputs).measure_scans(validation_count);
+                                        const Ranges& ranges, const CalibrationInputs& inputs, size_t validation_count,
+                                        Index max_block_size) {
+  return SensitivityMeter(graph, outputs, ranges, inputs, max_block_size).measure_scans(validation_count);
 }
 
 }  // namespace twinfer::compiler

@@ -1,114 +1,83 @@
 #include "compiler/spline_fitting.h"
 
-#include <numbers>
-
 #include "model/spline.h"
 
 namespace twinfer::compiler {
 namespace {
 
-constexpr int kBinCount = 4096;
-// A typical table's segment, whose elements share the rounding error of its intercept.
-constexpr int kBinsPerSegment = 32;
-// model::multiply_slope() rounds a term for each set low bit of the slope.
-constexpr double kRoundedTermCount = 3;
 constexpr int kMinTableBits = 8;
 
-// The error at `input` of the least-squares line of its segment, which passes through the two Gauss points.
-double compute_segment_error(const ActivationFunction& function, double input, double window, int index_bits) {
-  const double value = function.evaluate_residual(input);
-  if (input >= window) {
-    return -value;
-  }
-  const double size = std::ldexp(window, -index_bits);
-  const double center = (std::floor(input / size) + 0.5) * size;
-  const double distance = size * std::numbers::inv_sqrt3 / 2;
-  return std::lerp(function.evaluate_residual(center - distance), function.evaluate_residual(center + distance),
-                   (input - center + distance) / (2 * distance)) -
-         value;
-}
+// A vector, as in squeeze-and-excitation, can need more precision than one table has, and several tables cost little.
+constexpr int kMaxPieceBits = 3;
 
 // log2 of the ratio of `range` to the table's end, which is a power of two.
 int count_bits_above_table(const ActivationFunction& function, double range) {
   return static_cast<int>(std::lround(std::log2(range / function.get_table_end())));
 }
 
+struct TableShape {
+  int halving_count = 0;
+  int index_bits = SplineErrors::kMinIndexBits;
+};
+
+TableShape select_table_shape(bool is_rectifier, const SplineErrors& errors, double max_variance) {
+  for (TableShape shape;; shape = {0, shape.index_bits + 1}) {
+    const auto get_variance = [&](int halving_count) {
+      return errors.get_table_variance(halving_count, shape.index_bits);
+    };
+    for (int count = 1; is_rectifier && count < SplineErrors::kWindowCount; ++count) {
+      shape.halving_count = get_variance(count) < get_variance(shape.halving_count) ? count : shape.halving_count;
+    }
+    if (get_variance(shape.halving_count) <= max_variance || shape.index_bits == model::kMaxSplineIndexBits) {
+      return shape;
+    }
+  }
+}
+
 }  // namespace
 
-SplineErrorMeter::SplineErrorMeter(const ActivationFunction& function)
-    : function_(function), bin_errors_(SplineErrors::kValueCount - 1, kBinCount) {
-  const double end = function.get_table_end();
-  for (int table = 0; table < bin_errors_.rows(); ++table) {
-    for (int bin = 0; bin < kBinCount; ++bin) {
-      bin_errors_(table, bin) = static_cast<float>(compute_segment_error(
-          function, (bin + 0.5) * end / kBinCount, std::ldexp(end, -(table / SplineErrors::kIndexBitsCount)),
-          SplineErrors::kMinIndexBits + table % SplineErrors::kIndexBitsCount));
-    }
-  }
+BitRange get_spline_bit_range(const GraphNode& node, double range) {
+  const int upper_bits = count_bits_above_table(*node.function, range);
+  return {upper_bits + kMinTableBits, upper_bits + static_cast<int>(model::kMaxSplineTableBits) +
+                                          (node.get_position_count() == 1 ? kMaxPieceBits : 0)};
 }
 
-SplineErrors SplineErrorMeter::measure_scan(const Matrix& input, const Matrix& gradient) const {
-  // The sums of the gradients. The first and the last are those of the inputs outside the table.
-  Eigen::VectorXf sums = Eigen::VectorXf::Zero(kBinCount + 2);
-  const auto bins_per_unit = static_cast<float>(kBinCount / function_.get_table_end());
-  const bool is_rectifier = function_.is_rectifier();
-  for (Eigen::Index element = 0; element < input.size(); ++element) {
-    const float value = is_rectifier ? std::abs(input.data()[element]) : input.data()[element];
-    sums[static_cast<int>(std::min<float>(kBinCount + 1, std::max(0.0F, value * bins_per_unit + 1)))] +=
-        gradient.data()[element];
-  }
-  const Eigen::VectorXf bins = sums.segment(1, kBinCount);
-  double gain =
-      kRoundedTermCount * gradient.cast<double>().squaredNorm() +
-      bins.reshaped(kBinsPerSegment, kBinCount / kBinsPerSegment).colwise().sum().cast<double>().squaredNorm();
-  if (is_rectifier) {
-    // The mirrored table is half a step off on each side of 0.
-    Matrix slopes(input.rows(), input.cols());
-    function_.compute_slopes({input.data(), input.data() + input.size()},
-                             {slopes.data(), slopes.data() + slopes.size()});
-    gain += 12 * std::pow((gradient.array() * (slopes.array() - (input.array() >= 0).cast<float>())).sum() / 2, 2);
-  } else {
-    gain += std::pow(sums[kBinCount + 1], 2);
-  }
-  SplineErrors errors{ChannelVector(SplineErrors::kValueCount)};
-  errors.values << (bin_errors_ * bins).transpose().array().cast<double>().square(), gain;
-  return errors;
-}
-
-BitRange get_spline_bit_range(const ActivationFunction& function, double range) {
-  const int upper_bits = count_bits_above_table(function, range);
-  return {upper_bits + kMinTableBits, upper_bits + static_cast<int>(model::kMaxSplineTableBits)};
-}
-
-model::Spline fit_activation_spline(const ActivationFunction& function, double range, int activation_bits,
-                                    int guard_bits, const SplineErrors& errors, double max_variance) {
+std::vector<SplinePiece> fit_activation_splines(const ActivationFunction& function, double range, int activation_bits,
+                                                int guard_bits, const SplineErrors& errors, double max_variance) {
   const bool is_rectifier = function.is_rectifier();
-  int index_bits = SplineErrors::kMinIndexBits;
-  int halving_count = 0;
-  for (;; ++index_bits) {
-    halving_count = 0;
-    for (int count = 1; is_rectifier && count < SplineErrors::kWindowCount; ++count) {
-      if (errors.get_table_variance(count, index_bits) < errors.get_table_variance(halving_count, index_bits)) {
-        halving_count = count;
-      }
-    }
-    if (errors.get_table_variance(halving_count, index_bits) <= max_variance ||
-        index_bits == model::kMaxSplineIndexBits) {
-      break;
+  const int entry_bits = activation_bits - count_bits_above_table(function, range);
+  const int piece_bits = std::max(entry_bits - static_cast<int>(model::kMaxSplineTableBits), 0);
+  const TableShape shape = piece_bits > 0 ? TableShape{piece_bits, model::kMaxSplineIndexBits}
+                                          : select_table_shape(is_rectifier, errors, max_variance);
+  const int table_bits = std::max(entry_bits - shape.halving_count, 1);
+  const int64_t table_size = int64_t{1} << table_bits;
+  const double step = std::ldexp(range, -activation_bits);
+  const auto compute_entry = [&](double input) { return function.evaluate_residual(std::abs(input) * step) / step; };
+  const auto fit_table = [&](double first_input, double origin) {
+    return fit_spline_table(table_bits, std::min(shape.index_bits, table_bits),
+                            [&](double entry) { return compute_entry(first_input + entry) - origin; });
+  };
+  std::vector<SplinePiece> pieces;
+  for (int64_t first_input = 0; first_input < table_size << piece_bits; first_input += table_size) {
+    const auto first = static_cast<double>(first_input);
+    if (!is_rectifier) {
+      // Each piece keeps its last value above its window.
+      const double origin = std::rint(compute_entry(first));
+      pieces.push_back({fit_table(first, origin), first_input});
+      pieces.back().spline.limit =
+          static_cast<int32_t>(std::rint(compute_entry(first + static_cast<double>(table_size))) - origin);
+    } else if (first_input > 0) {
+      pieces.push_back({fit_table(first, 0), first_input});
+      pieces.push_back({fit_table(-first - static_cast<double>(table_size), 0), -first_input - table_size});
+    } else {
+      // Entry u serves the inputs u and -1 - u.
+      model::Spline& spline = pieces.emplace_back(SplinePiece{fit_table(0.5, 0)}).spline;
+      spline.is_rectifier = spline.checks_upper = true;
+      spline.range_bits = activation_bits + guard_bits;
+      spline.limit = static_cast<int32_t>(spline.get_first_input() + (int64_t{1} << spline.range_bits));
     }
   }
-  const int table_bits = std::max(activation_bits - count_bits_above_table(function, range) - halving_count, 1);
-  const double step = std::ldexp(range, -activation_bits);
-  // A rectifier's entry u serves the inputs u and -1 - u.
-  const double offset = is_rectifier ? 0.5 : 0;
-  model::Spline spline = fit_spline_table(table_bits, std::min(index_bits, table_bits), [&](double entry) {
-    return function.evaluate_residual((entry + offset) * step) / step;
-  });
-  spline.is_rectifier = spline.checks_upper = is_rectifier;
-  spline.range_bits = activation_bits + guard_bits;
-  spline.limit = static_cast<int32_t>(is_rectifier ? spline.get_first_input() + (int64_t{1} << spline.range_bits)
-                                                   : std::lround(function.evaluate_residual(range) / step));
-  return spline;
+  return pieces;
 }
 
 model::Spline fit_spline_table(int table_bits, int index_bits, const ScalarFunction& compute_value) {

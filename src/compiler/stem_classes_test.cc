@@ -83,7 +83,7 @@ TEST(StemClassesTest, EachChannelOfANarrowStemFillsItsRing) {
   const NodeIndex stem = find_pooled_stems(graph).at(0);
   graph.nodes[stem].has_narrow_input = true;
   const auto create_input = [](size_t index) { return Matrix(draw_matrix(64, 1, index) / 4); };
-  Ranges ranges = *calibrate_ranges(graph, {4, create_input}, 1);
+  Ranges ranges = calibrate_ranges(graph, {4, create_input}, 1)->ranges;
   fill_stem_ranges(graph, ranges);
   const GraphNode& convolution = graph.nodes[1];
   const ChannelVector widths = (convolution.weights.array() + convolution.bias.array().max(0)).cast<double>();

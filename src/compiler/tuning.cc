@@ -1,16 +1,17 @@
 #include "compiler/tuning.h"
 
 #include <cmath>
+#include <mutex>
 #include <numeric>
-#include <set>
 
 #include "compiler/augmentation.h"
+#include "compiler/draft.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/headroom.h"
 #include "compiler/heat_maps.h"
 #include "compiler/input_folding.h"
-#include "compiler/quantizer.h"
 #include "compiler/rewrites.h"
+#include "compiler/ring_fitting.h"
 #include "compiler/stem_classes.h"
 #include "model/bounds.h"
 
@@ -41,6 +42,8 @@ constexpr int kMaxAttemptCount = 4;
 constexpr double kRangeFactorStep = 2;
 constexpr double kErrorFactorStep = 1.3;
 constexpr double kMapErrorFactorStep = 2;
+// If the widest rings miss the tolerance, these limits are tried in order. See OutlierLimit.
+constexpr std::array kOutlierPeakRatios = {4.0, 1.5};
 
 struct TunedModel {
   model::CompiledModel model;
@@ -56,11 +59,12 @@ bool is_limited_by_rings(const BitAllocation& allocation) {
 
 class Tuner {
  public:
-  Tuner(Graph graph, model::Manifest manifest, std::vector<imaging::PixelTensor> calibration, double tolerance,
-        bool allows_wide_rings)
+  Tuner(Graph graph, model::Manifest manifest, std::vector<imaging::PixelTensor> calibration,
+        const CompileOptions& options, bool allows_wide_rings)
       : graph_(std::move(graph)),
         manifest_(std::move(manifest)),
-        tolerance_(tolerance),
+        options_(options),
+        tolerance_(options.tolerance),
         allows_wide_rings_(allows_wide_rings) {
     const size_t copy_count =
         (std::clamp(kScansPerImage * calibration.size(), kMinScanCount, kMaxScanCount) - 1) / calibration.size();
@@ -74,9 +78,10 @@ class Tuner {
           .push_back(index);
     }
     gradient_indices_.resize(std::min(gradient_indices_.size(), kMaxValidationScanCount));
-    validation_samples_ = create_samples(graph_, create_graph_input, gradient_indices_.size(),
-                                         [&](size_t index) { return scans_.create_scan(gradient_indices_[index]); });
-    measure_map_magnitudes(graph_, manifest_.outputs, validation_samples_);
+    all_validation_samples_ = create_samples(graph_, create_graph_input, gradient_indices_.size(), [&](size_t index) {
+      return scans_.create_scan(gradient_indices_[index]);
+    });
+    measure_map_magnitudes(graph_, manifest_.outputs, all_validation_samples_);
     std::copy_n(hessian_indices.begin(), std::min(hessian_indices.size(), kMaxHessianScanCount),
                 std::back_inserter(gradient_indices_));
     const auto create_input = [&](size_t index) {
@@ -98,7 +103,8 @@ class Tuner {
         return std::move(*accurate);
       }
       TWINFER_ASSIGN_OR_RETURN(TunedModel tuned, std::move(result));
-      TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_errors(graph_, tuned.model, samples));
+      options_.report_progress("Checking held-out images", 0, samples.size());
+      TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_scored_errors(tuned.model, samples));
       const ScanError& worst = *std::ranges::max_element(errors, {}, &ScanError::score_error);
       const MapMisses misses = find_worst_map(errors);
       const bool has_precise_scores = worst.score_error <= tolerance_;
@@ -165,16 +171,72 @@ class Tuner {
         std::exchange(max_ring_bits_, kWideRingBits) != kWideRingBits) {
       return tune_graph();
     }
+    for (const double ratio : kOutlierPeakRatios) {
+      if (!tuned.is_ok() && tuned.get_error().code == ErrorCode::kFailedPrecondition &&
+          graph_.has_spline_or_product() && ratio < max_peak_ratio_) {
+        max_peak_ratio_ = ratio;
+        tuned = tune_graph();
+      }
+    }
     return tuned;
   }
 
+  // Once the ranges leave out the outliers, a scan that is out of range is no error: it gets no score.
+  Result<std::vector<ScanError>> measure_scored_errors(const model::CompiledModel& model,
+                                                       std::span<const Sample> samples) const {
+    TWINFER_ASSIGN_OR_RETURN(std::vector<ScanError> errors, measure_errors(graph_, model, samples));
+    for (ScanError& error : errors) {
+      if (error.is_clamped && std::isfinite(max_peak_ratio_)) {
+        error = {.logit_errors = Eigen::VectorXd::Zero(error.logit_errors.size()),
+                 .is_clamped = true,
+                 .map_miss_rates = std::vector<double>(error.map_miss_rates.size())};
+      }
+    }
+    return errors;
+  }
+
+  // Sets the validation samples. Returns the indices of the gradient scans that are in range, with those first.
+  std::vector<size_t> select_gradient_scans(std::span<const ScanClass> scan_classes) {
+    std::vector<size_t> indices;
+    validation_samples_.clear();
+    for (const ScanClass scan_class : {ScanClass::kCalibrated, ScanClass::kOutlierInRange}) {
+      calibrated_sample_count_ = validation_samples_.size();
+      for (size_t index = 0; index < all_validation_samples_.size(); ++index) {
+        if (scan_classes[gradient_indices_[index]] == scan_class) {
+          indices.push_back(gradient_indices_[index]);
+          validation_samples_.push_back(all_validation_samples_[index]);
+        }
+      }
+    }
+    std::ranges::copy_if(std::span(gradient_indices_).subspan(all_validation_samples_.size()),
+                         std::back_inserter(indices),
+                         [&](size_t index) { return scan_classes[index] != ScanClass::kOutOfRange; });
+    return indices;
+  }
+
+  // The scans with these `indices`. Each call of `create_input` counts as progress of `stage`.
+  CalibrationInputs list_inputs(std::string_view stage, std::vector<size_t> indices) {
+    started_scan_count_ = 0;
+    return {indices.size(),
+            [this, stage, indices](size_t index) {
+              {
+                const std::scoped_lock lock(progress_mutex_);
+                options_.report_progress(stage, std::min(started_scan_count_++, indices.size()), indices.size());
+              }
+              return create_graph_input(manifest_, scans_.create_scan(indices[index]));
+            },
+            get_white_level(manifest_.input)};
+  }
+
   Result<TunedModel> tune_graph() {
-    const auto create_input = [&](size_t index) { return create_graph_input(manifest_, scans_.create_scan(index)); };
-    const double white_level = get_white_level(manifest_.input);
-    TWINFER_ASSIGN_OR_RETURN(Ranges ranges,
-                             calibrate_ranges(graph_, {scans_.get_count(), create_input, white_level}, range_factor_));
-    const CalibrationInputs inputs{gradient_indices_.size(),
-                                   [&](size_t index) { return create_input(gradient_indices_[index]); }};
+    std::vector<size_t> indices(scans_.get_count());
+    std::iota(indices.begin(), indices.end(), 0);
+    TWINFER_ASSIGN_OR_RETURN(Calibration calibration,
+                             calibrate_ranges(graph_, list_inputs("Measuring ranges", indices), range_factor_,
+                                              {scans_.originals.size(), max_peak_ratio_}));
+    Ranges& ranges = calibration.ranges;
+    const CalibrationInputs inputs =
+        list_inputs("Measuring gradients", select_gradient_scans(calibration.scan_classes));
     TWINFER_ASSIGN_OR_RETURN(const Sensitivity sensitivity, measure_sensitivity(graph_, manifest_.outputs, ranges,
                                                                                 inputs, validation_samples_.size()));
     const std::vector<NodeIndex> stems = find_pooled_stems(graph_);
@@ -210,13 +272,11 @@ class Tuner {
   }
 
   AllocationLimits fit_limits(Ranges& ranges, const Sensitivity& sensitivity, double max_variance_growth) const {
-    const imaging::Preprocessing& preprocessing = manifest_.preprocessing;
-    return {tolerance_,
-            error_factor_,
-            manifest_.input.normalization == model::ImageNormalization::kNone && !preprocessing.is_floating_point(),
-            limit_accumulators(fit_headroom_bits(graph_, sensitivity, ranges, max_variance_growth)),
-            static_cast<int>(preprocessing.input_bits),
-            max_ring_bits_};
+    AllocationLimits limits =
+        fit_allocation_limits(graph_, manifest_, sensitivity, ranges, max_variance_growth, max_ring_bits_);
+    limits.tolerance = tolerance_;
+    limits.error_factor = error_factor_;
+    return limits;
   }
 
   // Allocates again until the assumed error factor covers the measured one.
@@ -224,9 +284,10 @@ class Tuner {
                                         AllocationLimits limits) const {
     std::optional<TunedModel> fallback;
     for (int allocation_count = 1;; ++allocation_count) {
+      options_.report_progress("Choosing bit widths", 0, validation_samples_.size());
       BitAllocation allocation;
       TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, fit_guard_bits(ranges, sensitivity, limits, allocation));
-      TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_errors(graph_, model, validation_samples_));
+      TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_scored_errors(model, validation_samples_));
       const double factor = estimate_error_factor(errors, sensitivity, allocation);
       const bool is_reachable = allocation.miss_rate <= kMaxMissRate;
       if (is_reachable && factor <= limits.error_factor) {
@@ -255,26 +316,6 @@ class Tuner {
     }
   }
 
-  std::vector<int> limit_accumulators(std::vector<int> headroom_bits) const {
-    // A gate that leaves its clamp until after a max pool needs another bit (protocol/steps/pooling_steps.h). With a
-    // narrow input it declares two more than it uses.
-    std::set<NodeIndex> pooled_nodes;
-    for (const GraphNode& node : graph_.nodes) {
-      if (node.kind == NodeKind::kMaxPool && pooled_nodes.insert(node.inputs[0]).second) {
-        headroom_bits[node.inputs[0]] += graph_.nodes[node.inputs[0]].has_narrow_input ? 2 : 1;
-      }
-    }
-    for (const GraphOutput& output : graph_.outputs) {
-      headroom_bits[output.node] += max_ring_bits_ - get_max_output_bits(max_ring_bits_);
-    }
-    std::ranges::transform(headroom_bits, headroom_bits.begin(), [&](int bits) {
-      return std::clamp(max_ring_bits_ - bits, kMinBits, get_max_accumulator_bits());
-    });
-    return headroom_bits;
-  }
-
-  int get_max_accumulator_bits() const { return max_ring_bits_ - kMinGateHeadroomBits; }
-
   // The prediction ignores correlated errors, as in a flat region, and the Hessians fit the scans that they were
   // measured on. Only the scans with large deviations can miss the tolerance, so they decide.
   static double estimate_error_factor(std::span<const ScanError> errors, const Sensitivity& sensitivity,
@@ -298,11 +339,12 @@ class Tuner {
     std::vector<int> guard_bits(graph_.nodes.size());
     while (true) {
       TWINFER_ASSIGN_OR_RETURN(QuantizedGraph quantized,
-                               fit_rings(ranges, sensitivity, guard_bits, limits, allocation));
+                               fit_rings(graph_, ranges, sensitivity, guard_bits, limits, allocation));
       const std::vector<model::TensorIndex> tensors = quantized.tensors;
-      TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, assemble_model(std::move(quantized)));
-      TWINFER_ASSIGN_OR_RETURN(const auto is_nearly_clamped,
-                               find_nearly_clamped_tensors(graph_, model, validation_samples_));
+      TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, assemble_model(graph_, manifest_, std::move(quantized)));
+      TWINFER_ASSIGN_OR_RETURN(
+          const auto is_nearly_clamped,
+          find_nearly_clamped_tensors(graph_, model, std::span(validation_samples_).first(calibrated_sample_count_)));
       bool has_changed = false;
       for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
         // A limit above that of a Clip would let values pass that the float model clips.
@@ -310,7 +352,7 @@ class Tuner {
             node.has_own_scale() && is_nearly_clamped[tensors[index]] != 0 && guard_bits[index] < kMaxGuardBits &&
             (ranges[index] * std::exp2(guard_bits[index] + 1) <= node.upper_limit).all()) {
           int& max_bits = limits.max_accumulator_bits[index];
-          max_bits = std::min(max_bits, get_max_accumulator_bits() - ++guard_bits[index]);
+          max_bits = std::min(max_bits, get_max_accumulator_bits(max_ring_bits_) - ++guard_bits[index]);
           has_changed = true;
         }
       }
@@ -320,59 +362,20 @@ class Tuner {
     }
   }
 
-  // Lowers the limit of each accumulator whose proved ring is too wide, until all fit.
-  Result<QuantizedGraph> fit_rings(const Ranges& ranges, const Sensitivity& sensitivity,
-                                   std::span<const int> guard_bits, AllocationLimits& limits,
-                                   BitAllocation& allocation) const {
-    while (true) {
-      allocation = allocate_bits(graph_, ranges, sensitivity, limits);
-      for (NodeIndex index = 0; index < graph_.nodes.size(); ++index) {
-        allocation.precisions[index].guard_bits = guard_bits[index];
-      }
-      TWINFER_ASSIGN_OR_RETURN(auto quantized,
-                               quantize_graph(graph_, ranges, sensitivity, allocation.precisions, max_ring_bits_));
-      if (std::ranges::max(quantized.excess_bits) == 0) {
-        return quantized;
-      }
-      for (NodeIndex index = 0; index < graph_.nodes.size(); ++index) {
-        int& max_bits = limits.max_accumulator_bits[index];
-        if (const int excess_bits = quantized.excess_bits[index]; excess_bits > 0) {
-          max_bits = allocation.precisions[index].accumulator_bits - excess_bits;
-        }
-        if (max_bits < kMinBits) {
-          return make_error(ErrorCode::kFailedPrecondition,
-                            "node '{}' can overflow a {}-bit ring at any precision: its weights allow values far "
-                            "outside its calibrated range",
-                            graph_.nodes[index].name, max_ring_bits_);
-        }
-      }
-    }
-  }
-
-  Result<model::CompiledModel> assemble_model(QuantizedGraph quantized) const {
-    model::CompiledModel model{manifest_, std::move(quantized.parameters)};
-    model.manifest.program = std::move(quantized.program);
-    for (size_t index = 0; index < graph_.outputs.size(); ++index) {
-      model.manifest.outputs[index].scales = {quantized.output_scales[index]};
-      if (!graph_.outputs[index].is_mask) {
-        model.manifest.outputs[index].map_floors.assign(manifest_.outputs[index].map_labels.size(),
-                                                        get_map_floor(graph_.outputs[index]));
-      }
-    }
-    TWINFER_RETURN_IF_ERROR(
-        model::assign_bit_widths(model.manifest.program, model.parameters, model::InputRange::kEnforced));
-    TWINFER_RETURN_IF_ERROR(model::validate_manifest(model.manifest));
-    return model;
-  }
-
   Graph graph_;
   model::Manifest manifest_;
+  const CompileOptions& options_;
   double tolerance_;
   bool allows_wide_rings_;
   int max_ring_bits_ = kNarrowRingBits;
   AugmentedScans scans_;
   std::vector<size_t> gradient_indices_;  // Of `scans_`. Those of the validation samples come first.
-  std::vector<Sample> validation_samples_;
+  std::vector<Sample> all_validation_samples_;
+  std::vector<Sample> validation_samples_;  // Those that are in range. The first are no outliers.
+  size_t calibrated_sample_count_ = 0;
+  double max_peak_ratio_ = INFINITY;  // See OutlierLimit.
+  std::mutex progress_mutex_;
+  size_t started_scan_count_ = 0;
   bool has_requantized_pools_ = false;
   double range_factor_ = 1;
   double error_factor_ = kMinErrorFactor;
@@ -382,7 +385,12 @@ class Tuner {
 
 Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manifest manifest,
                                std::vector<imaging::PixelTensor> calibration,
-                               std::vector<imaging::PixelTensor> held_out, double tolerance) {
+                               std::vector<imaging::PixelTensor> held_out, const CompileOptions& options) {
+  if (options.report_draft) {
+    if (const auto draft = compile_draft(graph, manifest, calibration, options.tolerance)) {
+      options.report_draft(*draft);
+    }
+  }
   const auto is_sigmoid_map = [&](const GraphOutput& output) {
     return graph.is_map(output) && !output.is_mask && output.activation == model::OutputActivation::kSigmoid;
   };
@@ -392,14 +400,13 @@ Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manife
     for (GraphOutput& output : precise_graph.outputs) {
       output.is_precise_when_empty = is_sigmoid_map(output);
     }
-    if (auto compilation =
-            Tuner(std::move(precise_graph), manifest, calibration, tolerance, /*allows_wide_rings=*/false)
-                .compile_graph(imported, held_out);
+    if (auto compilation = Tuner(std::move(precise_graph), manifest, calibration, options, /*allows_wide_rings=*/false)
+                               .compile_graph(imported, held_out);
         compilation.is_ok()) {
       return compilation;
     }
   }
-  Tuner tuner(std::move(graph), std::move(manifest), std::move(calibration), tolerance, /*allows_wide_rings=*/true);
+  Tuner tuner(std::move(graph), std::move(manifest), std::move(calibration), options, /*allows_wide_rings=*/true);
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation, tuner.compile_graph(imported, std::move(held_out)));
   compilation.accuracy.has_imprecise_empty_maps = has_sigmoid_map;
   return compilation;

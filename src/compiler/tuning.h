@@ -11,6 +11,6 @@ namespace twinfer::compiler {
 // is nearly empty, if the rings allow that.
 Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manifest manifest,
                                std::vector<imaging::PixelTensor> calibration,
-                               std::vector<imaging::PixelTensor> held_out, double tolerance);
+                               std::vector<imaging::PixelTensor> held_out, const CompileOptions& options);
 
 }  // namespace twinfer::compiler

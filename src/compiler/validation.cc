@@ -50,6 +50,7 @@ Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& mani
   ScanError error{subtract_values(logits, sample.float_logits),
                   subtract_values(actual.scores, expected_scores).lpNorm<Eigen::Infinity>(),
                   evaluation.is_out_of_range()};
+  error.scores = actual.scores;
   if (model::has_heat_maps(manifest)) {
     const std::vector<double> expected = apply_outputs(graph, manifest.outputs, sample.float_logits);
     if (!actual.heat_maps.empty()) {

@@ -20,6 +20,7 @@ struct ScanError {
   bool is_clamped = false;
   std::optional<double> min_map_correlation;
   std::vector<double> map_miss_rates;  // For each map output, the fraction of its cells beyond kHeatMapTolerance.
+  std::vector<double> scores;          // The compiled model's.
 };
 
 // Sets the `typical_magnitude` of each map output.

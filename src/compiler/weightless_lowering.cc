@@ -47,6 +47,13 @@ std::vector<int32_t> scale_indices(std::vector<int32_t> indices, uint32_t stride
   return indices;
 }
 
+// The offsets of one axis of a Gather.
+std::vector<int32_t> create_offsets(uint32_t count, uint32_t stride) {
+  std::vector<int32_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  return scale_indices(std::move(indices), stride);
+}
+
 // Applies both maps, of which at most one interpolates.
 TensorIndex add_gathers(ProgramBuilder& builder, const GraphNode& node, TensorIndex input, const AxisMap& row_map,
                         const AxisMap& column_map) {
@@ -54,14 +61,12 @@ TensorIndex add_gathers(ProgramBuilder& builder, const GraphNode& node, TensorIn
   const uint32_t channel_count = input_shape.channel_count;
   const ring::Shape shape{row_map.get_output_size(input_shape.height), column_map.get_output_size(input_shape.width),
                           channel_count};
-  std::vector<int32_t> channels(channel_count);
-  std::iota(channels.begin(), channels.end(), 0);
   model::WeightedSum sum;
   std::vector<TensorIndex> terms;
   for (const SelectionTerm& rows : list_selection_terms(row_map, input_shape.height)) {
     for (const SelectionTerm& columns : list_selection_terms(column_map, input_shape.width)) {
       const model::Gather gather{{scale_indices(rows.indices, input_shape.width * channel_count),
-                                  scale_indices(columns.indices, channel_count), channels}};
+                                  scale_indices(columns.indices, channel_count), create_offsets(channel_count, 1)}};
       terms.push_back(builder.add_node(node, gather, {input}, {}, shape));
       sum.multipliers.push_back(rows.multiplier * columns.multiplier);
     }
@@ -84,6 +89,20 @@ TensorIndex lower_resampling(ProgramBuilder& builder, const GraphNode& node, Ten
     return add_gathers(builder, node, input, node.row_map, node.column_map);
   }
   return add_gathers(builder, node, add_gathers(builder, node, input, {}, node.column_map), node.row_map, {});
+}
+
+TensorIndex lower_grouping(ProgramBuilder& builder, const GraphNode& node, TensorIndex input) {
+  const auto [height, width, channel_count] = node.image_shape;
+  const ring::Shape grouped_shape = node.is_reversed ? builder.get_program().nodes[input].shape : node.shape;
+  const uint32_t group_count = grouped_shape.height * grouped_shape.width;
+  const uint32_t group_size = channel_count / group_count;
+  const model::Gather gather =
+      node.is_reversed
+          ? model::Gather{{create_offsets(height, width * group_size), create_offsets(width, group_size),
+                           create_offsets(group_count, grouped_shape.channel_count), create_offsets(group_size, 1)}}
+          : model::Gather{{create_offsets(group_count, group_size), create_offsets(height, width * channel_count),
+                           create_offsets(width, channel_count), create_offsets(group_size, 1)}};
+  return builder.add_node(node, gather, {input});
 }
 
 Result<TensorIndex> lower_truncation(ProgramBuilder& builder, const GraphNode& node, TensorIndex input, int shift,
@@ -115,20 +134,20 @@ Result<TensorIndex> lower_truncation(ProgramBuilder& builder, const GraphNode& n
 
 Result<TensorIndex> lower_centering(ProgramBuilder& builder, const GraphNode& node, TensorIndex input) {
   const auto [height, width, channel_count] = node.shape;
-  // With the channels as its columns, a pool sums them.
-  std::vector<int32_t> rows(height);
-  std::vector<int32_t> columns(width);
-  std::vector<int32_t> channels(channel_count);
-  std::iota(rows.begin(), rows.end(), 0);
-  std::iota(columns.begin(), columns.end(), 0);
-  std::iota(channels.begin(), channels.end(), 0);
-  const TensorIndex transposed = builder.add_node(
-      node,
-      model::Gather{{scale_indices(rows, width * channel_count), channels, scale_indices(columns, channel_count)}},
-      {input}, {}, ring::Shape{height, channel_count, width});
+  // With each position's channels as a block of rows and columns, a pool sums them.
+  uint32_t row_count = 1;
+  while (channel_count % row_count != 0 || channel_count / row_count > model::kMaxSideLength) {
+    ++row_count;
+  }
+  const uint32_t column_count = channel_count / row_count;
+  const model::Gather transposition{{create_offsets(height, width * channel_count),
+                                     create_offsets(row_count, column_count), create_offsets(column_count, 1),
+                                     create_offsets(width, channel_count)}};
+  const TensorIndex transposed =
+      builder.add_node(node, transposition, {input}, {}, ring::Shape{height * row_count, column_count, width});
   const ring::Shape mean_shape{height, 1, width};
   const TensorIndex sums =
-      builder.add_node(node, model::SumPool{{.columns = {.size = channel_count}}}, {transposed}, {}, mean_shape);
+      builder.add_node(node, model::SumPool{{{row_count, row_count}, {column_count}}}, {transposed}, {}, mean_shape);
   const bool is_power_of_two = std::has_single_bit(channel_count);
   const int shift = std::ilogb(channel_count) + (is_power_of_two ? 0 : kReciprocalBits);
   const auto reciprocal = static_cast<int32_t>(std::lround(std::exp2(shift) / channel_count));
@@ -136,8 +155,9 @@ Result<TensorIndex> lower_centering(ProgramBuilder& builder, const GraphNode& no
       const TensorIndex means,
       lower_truncation(builder, node, builder.add_node(node, model::WeightedSum{{reciprocal}}, {sums}, {}, mean_shape),
                        shift, std::nullopt));
-  const TensorIndex repeated = builder.add_node(
-      node, model::Gather{{scale_indices(rows, width), columns, std::vector<int32_t>(channel_count)}}, {means});
+  const model::Gather repetition{{create_offsets(height, width), create_offsets(width, 1), create_offsets(row_count, 0),
+                                  create_offsets(column_count, 0)}};
+  const TensorIndex repeated = builder.add_node(node, repetition, {means});
   return builder.add_node(node, model::WeightedSum{{1, -1}}, {input, repeated});
 }
 

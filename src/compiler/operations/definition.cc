@@ -29,6 +29,8 @@ const FloatOperation& get_float_operation(NodeKind kind) {
       return get_truncation_operation();
     case NodeKind::kCentering:
       return get_centering_operation();
+    case NodeKind::kGrouping:
+      return get_grouping_operation();
     case NodeKind::kInverseDeviation:
       return get_inverse_deviation_operation();
     case NodeKind::kInput:

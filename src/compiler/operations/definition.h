@@ -86,6 +86,7 @@ const FloatOperation& get_centering_operation();
 const FloatOperation& get_concatenation_operation();
 const FloatOperation& get_convolution_operation();
 const FloatOperation& get_function_operation();
+const FloatOperation& get_grouping_operation();
 const FloatOperation& get_inverse_deviation_operation();
 const FloatOperation& get_max_pool_operation();
 const FloatOperation& get_product_operation();
