@@ -149,10 +149,18 @@ def test_bad_arguments_name_their_cause(get_refusal, tmp_path):
 
 
 def test_the_plan_without_dealers_is_within_the_measured_capacity(shared_data, compile_model, run_twinfer, tmp_path):
-    """The capacities of docs/performance.md. 16 such pairs have missed 3 s at 16 scans/s."""
+    """The saturated pairs of journal/deep-pool.md, with `--ot-ns` set from their CPU time as check_plan.py does."""
     compile_model(shared_data / "models/chest_resnet18.onnx", calibration=shared_data / "scans/calibration")
-    for core_count, measured_capacity in ((4, 1.5), (8, 1.9)):
-        flags = ["--peak-rate", 20, "--server-cores", core_count, "--core-speed", 1.3, "--json"]
-        plan = json.loads(run_twinfer("plan", tmp_path / "model.twm", *flags).stdout)["two_party"]
-        assert 0.7 * measured_capacity < plan["pair_capacity_scans_per_s"] <= measured_capacity
-        assert 0.8 < plan["pair_rate_scans_per_s"] < 1
+
+    def run_plan(core_count, bandwidth_mbit_s, ot_ns):
+        flags = ["--server-cores", core_count, "--bandwidth-mbit-s", bandwidth_mbit_s, "--ot-ns", ot_ns, "--json"]
+        return json.loads(run_twinfer("plan", tmp_path / "model.twm", "--peak-rate", 20, *flags).stdout)["two_party"]
+
+    for core_count, bandwidth_mbit_s, cpu_s, capacity in ((4, 1000, 6.97, 0.568), (14, 5000, 3.85, 3.55)):
+        low_s, high_s = (run_plan(core_count, bandwidth_mbit_s, ot_ns)["server_cpu_s_per_scan"] for ot_ns in (0, 10))
+        plan = run_plan(core_count, bandwidth_mbit_s, 10 * (cpu_s - low_s) / (high_s - low_s))
+        assert 0.85 * capacity < plan["pair_capacity_scans_per_s"] <= 1.02 * capacity
+        assert plan["pair_rate_scans_per_s"] <= 0.9 * plan["pair_capacity_scans_per_s"]
+    # With spare cores, a pair filled 94% of its link.
+    plan = run_plan(32, 1000, 10)
+    assert 0.85 * 0.94 < plan["pair_capacity_scans_per_s"] * plan["peer_mb_per_scan"] / 125 <= 0.94

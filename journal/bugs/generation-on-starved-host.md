@@ -21,9 +21,11 @@ these rates. Each row is one run of 10 s, and the host's load varied between the
 So the fixes since c8690a8 did not cause it, and no setting closes the gap. In the failed run the fleet served about 150 scans in its
 first minute, of about 300. At most 6 requests that were over 5 s younger succeeded before an expired one ended.
 
-**Still open.** It needs faster generation or other hardware.
+**Fix.** Faster generation, and a [deeper pool](../deep-pool.md). A host that withholds enough CPU time still makes any fleet too small.
 
-**Test.** The generating cases of that test and of `test_a_short_pause_resumes_and_a_long_one_ends_the_session` keep their workloads, limits, seeds and
+**Test.** Every assertion counts again. Without the mark, the four generating cases passed on 32 virtual cores of an Intel family 6 with a load average of 60 to 90.
+
+**Until then.** The generating cases of that test and of `test_a_short_pause_resumes_and_a_long_one_ends_the_session` keep their workloads, limits, seeds and
 assertions. If `/proc/stat` shows that the host withheld over 20% of the CPU time during a case, its last assertion, that no request expired, is an
 expected failure. That threshold is a choice between the pass at 12% and the table's deficits at 50% and more. This is an open bug's mark, and
 not a test as strict as before, as an independent reviewer (a model) pointed out. **On such a host, CI therefore cannot detect avoidable expiries in these cases.** All other assertions, the promise checker among them, always
