@@ -16,7 +16,7 @@ is three quarters of EfficientNet-B0's bytes. Bits are per element and for both 
 
 ## What changed against the study's prototype
 
-A SiLU from 35 to 36 bits, with shift 13 and 64 segments of 128 values. The product's figures include a guard bit and the out-of-range bit.
+A SiLU from 35 to 36 bits, with shift 13 and 64 segments of 128 values. The product's figures are from before the tuning below, and include a guard bit and the out-of-range bit.
 
 | Flights | 7 | 6 | 5 | 4 | 3 |
 |---|---|---|---|---|---|
@@ -36,6 +36,24 @@ The parts were not measured one by one, so each gain below is a formula.
 - **The last swaps act on the table's columns**, where those are fewer than half the vector: 15 bits with 64 segments, 75 with 128.
 - **The planner searches the digits** of the low field and of the window separately.
 
+## Tuning on a compiled EfficientNet-B0
+
+The study assumed 32 to 128 segments. The compiler gave most layers 256 segments of 512 values, with 22 columns, at 1,370 bits per element.
+
+| Change | Gain |
+|---|---|
+| A block multiplies only a basis of its columns, and "is in the window" enables the blocks' vector instead of the long one | SiLU's tail is flat, so its blocks have few independent columns. 19 bits of the SiLU above, and about 100 with 256 segments (formula) |
+| The intercept's high bits have their own sum and extension, so the slope's products use a ring of 10 bits instead of 13 | 21 bits of the SiLU above, and about 65 with 256 segments (formula) |
+| Two OTs for "is in the window", since one pad has only 128 bits | 256 segments need no level of blocks, so the small splines of squeeze-and-excitation take 3 flights instead of 4 |
+
+| All three, without dealers | Flights | Online MB | Predicted s |
+|---|---|---|---|
+| EfficientNet-B0 | 560 to 529 | 619.9 to 565.3 | 11.77 to 11.02 |
+| ConvNeXt-T | 515 to 501 | 570.1 to 567.2 | 10.85 to 10.63 |
+| MobileNetV3 | 342 | 211.8 to 203.4 | 6.33 to 6.29 |
+
+More than seven flights would save about 100 bits in the ten largest layers, and cost as much time as that (formula).
+
 ## What lost
 
 | Idea | Why (formula) |
@@ -48,7 +66,7 @@ The parts were not measured one by one, so each gain below is a formula.
 
 ## Planning
 
-- The costs of the carries, the blocks and the extension add up, so eight descriptions give all 30 forms. They run without recording a circuit.
+- The costs of the carries, the blocks and the rings add up, so nine descriptions give all 45 forms. They run without recording a circuit.
 - **A wrong guess:** each gate chose its form alone, with its share of a flight's price. The parallel splines of one inverse square root then
   took 4, 4, 5, 5 and 5 flights, so the short ones paid for nothing. They now choose one number together. ConvNeXt-T went from 518 to 515
   flights with 0.2 MB less.

@@ -46,7 +46,7 @@ OperationCase add_case(const model::Requantize& /*operation*/, ModelBuilder& bui
   return {builder.add_requantize(builder.add_convolution(0, 4, make_window(1)), 6), {3, 9, 3}, {3200, 15488, 9088}};
 }
 OperationCase add_case(const model::Spline& /*operation*/, ModelBuilder& builder) {
-  return {builder.add_spline(builder.add_convolution(0, 4, make_window(1)), true), {6, 6, 5}, {26624, 26624, 27072}};
+  return {builder.add_spline(builder.add_convolution(0, 4, make_window(1)), true), {6, 6, 5}, {24448, 24448, 24896}};
 }
 OperationCase add_case(const model::Gather& /*operation*/, ModelBuilder& builder) {
   const model::Gather gather = model::testing::make_gather(builder.get_shape(0), {15, -1, 0}, {3, 3}, {1, 0});

@@ -47,8 +47,12 @@ struct NodeKey {
 class PlaneAllocator {
  public:
   uint16_t allocate_planes(size_t plane_count) {
-    size_t begin = 0;
-    auto next = used_ranges_.begin();
+    size_t begin = dense_range_count_ == 0 ? 0 : used_ranges_[dense_range_count_ - 1].end;
+    for (; dense_range_count_ < used_ranges_.size() && used_ranges_[dense_range_count_].begin == begin;
+         ++dense_range_count_) {
+      begin = used_ranges_[dense_range_count_].end;
+    }
+    auto next = used_ranges_.begin() + static_cast<ptrdiff_t>(dense_range_count_);
     for (; next != used_ranges_.end() && next->begin - begin < plane_count; ++next) {
       begin = next->end;
     }
@@ -58,7 +62,8 @@ class PlaneAllocator {
     return begin;
   }
   void release_planes(size_t begin) {
-    used_ranges_.erase(std::ranges::lower_bound(used_ranges_, begin, {}, &PlaneRange::begin));
+    const auto next = used_ranges_.erase(std::ranges::lower_bound(used_ranges_, begin, {}, &PlaneRange::begin));
+    dense_range_count_ = std::min<size_t>(dense_range_count_, next - used_ranges_.begin());
   }
   size_t get_peak_plane_count() const { return peak_plane_count_; }
 
@@ -69,6 +74,7 @@ class PlaneAllocator {
   };
 
   std::vector<PlaneRange> used_ranges_;  // In ascending order.
+  size_t dense_range_count_ = 0;         // No gap precedes these first ranges.
   size_t peak_plane_count_ = 0;
 };
 

@@ -15,7 +15,8 @@ class ProductSum {
  public:
   ProductSum(OtGateBuilder& builder, Side early_side, unsigned ring_bits);
 
-  // These send the early side's messages, so they precede the level's first compute_sum(). `factor` is not 0.
+  // These send the early side's messages, so they precede the level's first compute_sum(). A `factor` of 0 sends
+  // nothing.
   void add_constant(Bit bit, int64_t factor);
   // A `bit_factor` takes two more bits. It requires an odd `factor`.
   void add_product(Bit bit, Word word, int64_t factor, std::optional<Bit> bit_factor = {});

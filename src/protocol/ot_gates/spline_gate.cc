@@ -10,11 +10,14 @@
 namespace twinfer::protocol {
 namespace {
 
-// Shares modulo 2^ring_bits of a value from `minimum` to minimum + 2^(ring_bits - 1).
+static_assert(size_t{1} << model::kMaxSplineIndexBits <= kMaxTableRowCount);
+
+// Shares modulo 2^ring_bits of a value from `minimum` to minimum + 2^(ring_bits - 1), in units of 2^shift.
 struct NarrowSum {
   Word share;
   unsigned ring_bits = 0;
   int64_t minimum = 0;
+  unsigned shift = 0;
 };
 
 // The total modulo 2^output_bits. Takes a level if a ring is narrower. See extend_candidates().
@@ -23,14 +26,15 @@ Word extend_sums(OtGateBuilder& builder, std::span<const NarrowSum> sums, unsign
   Word total = builder.get_constant_word(0);
   std::vector<std::pair<Commitment, unsigned>> top_bits;
   for (const NarrowSum& sum : sums) {
-    if (sum.ring_bits < output_bits) {
+    Word share = sum.share;
+    if (sum.shift + sum.ring_bits < output_bits) {
       const Word offset = multiply_by_constant(builder.share_one_word(), sum.minimum + 1);
-      const Word share = extract_bits(sum.share - offset, 0, sum.ring_bits);
-      top_bits.emplace_back(builder.commit_bit(early_side, extract_plane(share, sum.ring_bits - 1)), sum.ring_bits);
-      total = total + share + offset;
-    } else {
-      total = total + sum.share;
+      share = extract_bits(share - offset, 0, sum.ring_bits);
+      top_bits.emplace_back(builder.commit_bit(early_side, extract_plane(share, sum.ring_bits - 1)),
+                            sum.shift + sum.ring_bits);
+      share = share + offset;
     }
+    total = total + multiply_by_constant(share, int64_t{1} << sum.shift);
   }
   for (const auto& [commitment, ring_bits] : top_bits) {
     const Word top_bit = convert_to_word(commitment.bit);
@@ -51,26 +55,52 @@ SplineGateDescription::SplineGateDescription(const model::Spline& spline, unsign
   if (spline.fraction_bits > 0) {
     append_columns(spline.slopes, false, slope_weights_);
   }
-  for (size_t segment = 0; segment < spline.slopes.size(); ++segment) {
-    Range range{spline.intercepts[segment], spline.intercepts[segment]};
+  for (const int32_t slope : spline.slopes) {
+    Range& range = slope_ranges_.emplace_back();
     for (unsigned bit = 0; bit < spline.fraction_bits; ++bit) {
-      const int64_t term = model::multiply_slope(spline.slopes[segment], int64_t{1} << bit, spline.fraction_bits);
+      const int64_t term = model::multiply_slope(slope, int64_t{1} << bit, spline.fraction_bits);
       (term < 0 ? range.minimum : range.maximum) += term;
     }
-    table_range_.include_value(range.minimum);
-    table_range_.include_value(range.maximum);
+  }
+  // The low sum takes as many bits of the intercept as fit its narrowest ring.
+  whole_table_ = split_table_ = bound_table_sums(0);
+  for (unsigned bit = 1; bit <= count_trailing_zeros(intercept_weights_.back()) && bit < output_bits; ++bit) {
+    if (const TableSums sums = bound_table_sums(bit);
+        sums.low.count_ring_bits() <= split_table_.low.count_ring_bits()) {
+      split_table_ = sums;
+    }
   }
   for (const int64_t weight : slope_weights_) {
     const unsigned used_bits = count_trailing_zeros(weight) + (weight > 0 ? 1 : 0);
     first_fraction_bit_ =
         std::min(first_fraction_bit_, spline.fraction_bits - std::min(spline.fraction_bits, used_bits));
   }
-  (spline.is_rectifier ? linear_range_ : table_range_).include_value(spline.limit);
+  linear_range_.include_value(spline.limit);
   linear_range_.include_value(spline.get_first_input() + (int64_t{1} << spline.range_bits) - 1);
 
   const unsigned window_bits = spline.get_table_bits() + (spline.is_rectifier ? 1 : 0);
   fields_ = {count_guard_bits(guard_bit) + spline.shift, window_bits, spline.range_bits - window_bits,
              spline.input_bits - 1 - spline.shift - spline.range_bits, std::max(first_fraction_bit_, 1U) - 1};
+}
+
+std::pair<int64_t, int64_t> SplineGateDescription::TableSums::split_value(int64_t value) const {
+  const int64_t high_part = split_bit == 0 ? 0 : value >> split_bit;
+  return {value - high_part * (int64_t{1} << split_bit), high_part};
+}
+
+SplineGateDescription::TableSums SplineGateDescription::bound_table_sums(unsigned split_bit) const {
+  TableSums sums{split_bit};
+  const auto include_values = [&](int64_t constant, const Range& product) {
+    const auto [low_part, high_part] = sums.split_value(constant);
+    sums.low.include_value(low_part + product.minimum);
+    sums.low.include_value(low_part + product.maximum);
+    sums.high.include_value(high_part);
+  };
+  for (size_t segment = 0; segment < slope_ranges_.size(); ++segment) {
+    include_values(spline_.intercepts[segment], slope_ranges_[segment]);
+  }
+  include_values(spline_.is_rectifier ? 0 : spline_.limit, {});
+  return sums;
 }
 
 // With `keeps_lowest` there is a column, so that each level sends something.
@@ -82,11 +112,11 @@ void SplineGateDescription::append_columns(std::span<const int32_t> entries, boo
   }
   for (unsigned bit = 0; bit <= sign_bit; ++bit) {
     TableColumn column;
-    for (const int32_t entry : entries) {
-      column.push_back((entry >> bit & 1) != 0);
+    for (size_t row = 0; row < entries.size(); ++row) {
+      column[row] = (entries[row] >> bit & 1) != 0;
     }
-    if ((keeps_lowest && bit == 0) || std::find(column.begin(), column.end(), true) != column.end()) {
-      columns_.push_back(std::move(column));
+    if ((keeps_lowest && bit == 0) || column.any()) {
+      columns_.push_back(column);
       weights.push_back(bit < sign_bit ? int64_t{1} << bit : -(int64_t{1} << bit));
     }
   }
@@ -100,7 +130,8 @@ class SplineGateDescription::Evaluation {
         spline_(gate.spline_),
         builder_(builder),
         form_(form),
-        table_ring_bits_(select_ring_bits(gate.table_range_)),
+        table_(form.rings == SplineRings::kSplit ? gate.split_table_ : gate.whole_table_),
+        table_ring_bits_(select_ring_bits(table_.low)),
         linear_ring_bits_(select_ring_bits(gate.linear_range_)) {}
 
   Word compute_result() {
@@ -109,16 +140,29 @@ class SplineGateDescription::Evaluation {
     const std::vector<Bit> row = look_up_row(window);
 
     const Side early_side = builder_.start_level();
-    ProductSum table(builder_, early_side, table_ring_bits_);
+    const unsigned high_ring_bits = std::min(table_.high.count_ring_bits(), gate_.output_bits_ - table_.split_bit);
+    ProductSum low(builder_, early_side, table_ring_bits_);
+    ProductSum high(builder_, early_side, high_ring_bits);
     ProductSum linear(builder_, early_side, linear_ring_bits_);
-    add_table_terms(row, table);
-    if (spline_.limit != 0) {
-      (spline_.is_rectifier ? linear : table).add_constant(is_above_, spline_.limit);
+    const auto add_table_constant = [&](Bit bit, int64_t value) {
+      const auto [low_part, high_part] = table_.split_value(value);
+      low.add_constant(bit, low_part);
+      high.add_constant(bit, high_part);
+    };
+    for (size_t index = 0; index < gate_.intercept_weights_.size(); ++index) {
+      add_table_constant(row[index], gate_.intercept_weights_[index]);
     }
+    add_slope_terms(row, low);
     if (spline_.is_rectifier) {
+      linear.add_constant(is_above_, spline_.limit);
       linear.add_product(is_linear_, quotient_, 1);
+    } else {
+      add_table_constant(is_above_, spline_.limit);
     }
-    std::vector<NarrowSum> sums{{table.compute_sum(), table_ring_bits_, gate_.table_range_.minimum}};
+    std::vector<NarrowSum> sums{{low.compute_sum(), table_ring_bits_, table_.low.minimum}};
+    if (table_.split_bit > 0) {
+      sums.push_back({high.compute_sum(), high_ring_bits, table_.high.minimum, table_.split_bit});
+    }
     if (spline_.is_rectifier) {
       sums.push_back({linear.compute_sum(), linear_ring_bits_, gate_.linear_range_.minimum});
     }
@@ -127,7 +171,8 @@ class SplineGateDescription::Evaluation {
 
  private:
   unsigned select_ring_bits(const Range& range) const {
-    return form_.has_extension ? std::min(range.count_ring_bits(), gate_.output_bits_) : gate_.output_bits_;
+    return form_.rings != SplineRings::kOutput ? std::min(range.count_ring_bits(), gate_.output_bits_)
+                                               : gate_.output_bits_;
   }
 
   bool has_range_bit() const { return spline_.checks_lower || spline_.checks_upper; }
@@ -209,10 +254,7 @@ class SplineGateDescription::Evaluation {
 
   // See model::multiply_slope(). A slope's bit k multiplies the fraction's highest k bits, and rounds with the next.
   // The sign bit stands for all higher bits, whose rounded terms add up to a floored one.
-  void add_table_terms(std::span<const Bit> row, ProductSum& table) {
-    for (size_t index = 0; index < gate_.intercept_weights_.size(); ++index) {
-      table.add_constant(row[index], gate_.intercept_weights_[index]);
-    }
+  void add_slope_terms(std::span<const Bit> row, ProductSum& table) {
     std::vector<Word> highest_bits{builder_.get_constant_word(0)};  // By their number.
     for (size_t index = fraction_bits_.size(); index-- > 0;) {
       highest_bits.push_back(highest_bits.size() == 1 ? fraction_bits_[index]
@@ -235,6 +277,7 @@ class SplineGateDescription::Evaluation {
   const model::Spline& spline_;
   OtGateBuilder& builder_;
   const SplineForm& form_;
+  const TableSums& table_;
   unsigned table_ring_bits_;
   unsigned linear_ring_bits_;
   std::vector<Word> fraction_bits_;  // From first_fraction_bit_ on.

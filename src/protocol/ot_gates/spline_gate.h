@@ -15,11 +15,18 @@
 
 namespace twinfer::protocol {
 
+// The rings of a spline's products.
+enum class SplineRings {
+  kOutput,  // No extension, so one level less.
+  kNarrow,
+  kSplit,  // The intercept's high bits have a sum of their own, so that the slope's products need fewer bits.
+};
+
 // All forms give equal results.
 struct SplineForm {
   WindowDigits digits;
   unsigned block_bits = 0;  // See TableLookup. Less than the spline's index bits.
-  bool has_extension = true;
+  SplineRings rings = SplineRings::kNarrow;
 };
 
 // What a gate derives from a valid spline, whatever its form.
@@ -42,8 +49,17 @@ class SplineGateDescription {
     // The ring that the extension needs.
     unsigned count_ring_bits() const;
   };
+  // The table's values, and the `limit` of a spline that is no rectifier, as low + high * 2^split_bit.
+  struct TableSums {
+    unsigned split_bit = 0;  // 0 if `low` is everything.
+    Range low;
+    Range high;
+
+    std::pair<int64_t, int64_t> split_value(int64_t value) const;
+  };
   class Evaluation;
 
+  TableSums bound_table_sums(unsigned split_bit) const;
   void append_columns(std::span<const int32_t> entries, bool keeps_lowest, std::vector<int64_t>& weights);
 
   model::Spline spline_;
@@ -55,7 +71,9 @@ class SplineGateDescription {
   std::vector<int64_t> intercept_weights_;
   std::vector<int64_t> slope_weights_;
   unsigned first_fraction_bit_ = 0;  // No slope depends on the lower ones.
-  Range table_range_;                // Includes `limit`, unless the spline is a rectifier.
+  std::vector<Range> slope_ranges_;  // Of each segment's product.
+  TableSums whole_table_;
+  TableSums split_table_;
   Range linear_range_;
 };
 

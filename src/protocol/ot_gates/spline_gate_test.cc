@@ -14,6 +14,7 @@ namespace twinfer::protocol::testing {
 namespace {
 
 using ::testing::ElementsAre;
+using enum SplineRings;
 
 // SiLU(-u) for 0 <= u < 8 in steps of 2^-10, in 64 segments.
 model::Spline create_silu() {
@@ -35,8 +36,8 @@ model::Spline create_silu() {
 }
 
 SplineForm create_form(const SplineGateDescription& description, unsigned level_count, unsigned block_bits,
-                       bool has_extension) {
-  return {choose_window_digits(description.get_fields(), level_count, {}).value(), block_bits, has_extension};
+                       SplineRings rings) {
+  return {choose_window_digits(description.get_fields(), level_count, {}).value(), block_bits, rings};
 }
 
 class SplineGateTest : public ::testing::Test {
@@ -146,10 +147,10 @@ class SplineGateTest : public ::testing::Test {
 
 // Each form meets each kind of function, with each field at its smallest width and above it.
 TEST_F(SplineGateTest, IsExactForEveryPairOfSharesAtSmallWidths) {
-  for (unsigned case_index = 0; case_index < 3 * 2 * 2 * 2 * 6; ++case_index) {
+  for (unsigned case_index = 0; case_index < 3 * 2 * 3 * 2 * 4; ++case_index) {
     SCOPED_TRACE(case_index);
     const unsigned block_bits = case_index / 3 % 2;
-    model::Spline spline{.is_rectifier = case_index / 12 % 2 == 1};
+    model::Spline spline{.is_rectifier = case_index / 18 % 2 == 1};
     unsigned index_bits = 1 + block_bits;
     unsigned range_field_bits = 0;
     unsigned headroom_bits = 0;
@@ -160,14 +161,15 @@ TEST_F(SplineGateTest, IsExactForEveryPairOfSharesAtSmallWidths) {
       ++*fields[draw_number(0, fields.size() - 1)];
     }
     spline.range_bits = index_bits + spline.fraction_bits + spline.is_rectifier + range_field_bits;
-    spline = draw_function(spline, index_bits, 4);
+    spline = draw_function(spline, index_bits, 6);
     const GuardBit guard_bit = case_index % 5 == 0 ? GuardBit::kPresent : GuardBit::kAbsent;
     const SplineGateDescription description(spline, draw_number(1, draw_flag() ? 12 : kMaxOtGateRingBits), guard_bit);
     const WindowFields& widths = description.get_fields();
     const WindowDigits digits{1 + case_index % 3, split_into_digits(widths.low_bits, draw_number(1, 2)),
                               split_into_digits(widths.window_bits, draw_number(1, 4)), draw_flag()};
-    ASSERT_NO_FATAL_FAILURE(expect_exact(*description.build_gate({digits, block_bits, case_index / 6 % 2 == 1}), spline,
-                                         enumerate_shares(spline, guard_bit)));
+    ASSERT_NO_FATAL_FAILURE(
+        expect_exact(*description.build_gate({digits, block_bits, static_cast<SplineRings>(case_index / 6 % 3)}),
+                     spline, enumerate_shares(spline, guard_bit)));
   }
 }
 
@@ -223,18 +225,18 @@ TEST_F(SplineGateTest, EachSmallNegativeSlopeIsExactAtEachFraction) {
 TEST_F(SplineGateTest, EachFormOfASiluIsExactWithItsDocumentedCost) {
   const model::Spline spline = create_silu();
   const SplineGateDescription description(spline, 36, GuardBit::kPresent);
-  const auto measure_form = [&](unsigned level_count, unsigned block_bits, bool has_extension) {
-    const auto gate = description.build_gate(create_form(description, level_count, block_bits, has_extension));
+  const auto measure_form = [&](unsigned level_count, unsigned block_bits, SplineRings rings) {
+    const auto gate = description.build_gate(create_form(description, level_count, block_bits, rings));
     expect_exact(*gate, spline, sample_shares(spline, 8192));
     const OtGateCost& cost = gate->get_cost();
     return std::array{static_cast<unsigned>(cost.bits_per_flight.size()), cost.count_message_bits(), cost.count_ots()};
   };
-  EXPECT_THAT(measure_form(3, 1, true), ElementsAre(8, 890, 122));
-  EXPECT_THAT(measure_form(3, 0, true), ElementsAre(7, 982, 120));
-  EXPECT_THAT(measure_form(2, 0, true), ElementsAre(6, 1065, 113));
-  EXPECT_THAT(measure_form(1, 0, true), ElementsAre(5, 1620, 90));
-  EXPECT_THAT(measure_form(2, 0, false), ElementsAre(5, 1882, 112));
-  EXPECT_THAT(measure_form(1, 0, false), ElementsAre(4, 2437, 89));
+  EXPECT_THAT(measure_form(3, 2, kSplit), ElementsAre(8, 850, 129));
+  EXPECT_THAT(measure_form(3, 0, kSplit), ElementsAre(7, 961, 121));
+  EXPECT_THAT(measure_form(2, 0, kSplit), ElementsAre(6, 1044, 114));
+  EXPECT_THAT(measure_form(1, 0, kSplit), ElementsAre(5, 1599, 91));
+  EXPECT_THAT(measure_form(2, 0, kOutput), ElementsAre(5, 1882, 112));
+  EXPECT_THAT(measure_form(1, 0, kOutput), ElementsAre(4, 2437, 89));
 }
 
 // The parameter is the observer.
@@ -263,25 +265,26 @@ class SplinePrivacyTest : public ::testing::TestWithParam<Side> {
 };
 
 TEST_P(SplinePrivacyTest, EachReceivedBitOfEachFormHasItsOwnMask) {
-  for (unsigned index = 0; index < 3 * 2 * 2 * 2; ++index) {
+  for (unsigned index = 0; index < 3 * 2 * 3 * 2; ++index) {
     SCOPED_TRACE(index);
-    const SplineGateDescription description(create_small_spline(index / 12 == 1), 14, GuardBit::kPresent);
-    expect_uniform_view(
-        *description.build_gate(create_form(description, 1 + index % 3, index / 3 % 2 * 2, index / 6 % 2 == 1)), 4);
+    const SplineGateDescription description(create_small_spline(index / 18 == 1), 14, GuardBit::kPresent);
+    expect_uniform_view(*description.build_gate(create_form(description, 1 + index % 3, index / 3 % 2 * 2,
+                                                            static_cast<SplineRings>(index / 6 % 3))),
+                        4);
   }
 }
 
 // These have pads of several words.
 TEST_P(SplinePrivacyTest, EachReceivedBitOfASiluHasItsOwnMask) {
   const SplineGateDescription description(create_silu(), 36, GuardBit::kPresent);
-  expect_uniform_view(*description.build_gate(create_form(description, 2, 0, true)), 2);
-  expect_uniform_view(*description.build_gate(create_form(description, 3, 1, true)), 2);
-  expect_uniform_view(*description.build_gate(create_form(description, 1, 0, false)), 2);
+  expect_uniform_view(*description.build_gate(create_form(description, 2, 0, kNarrow)), 2);
+  expect_uniform_view(*description.build_gate(create_form(description, 3, 2, kSplit)), 2);
+  expect_uniform_view(*description.build_gate(create_form(description, 1, 0, kOutput)), 2);
 }
 
 TEST_P(SplinePrivacyTest, DetectsEachReusedOt) {
   const SplineGateDescription description(create_small_spline(true), 14, GuardBit::kPresent);
-  const std::shared_ptr<const OtGate> gate = description.build_gate(create_form(description, 2, 1, true));
+  const std::shared_ptr<const OtGate> gate = description.build_gate(create_form(description, 2, 1, kNarrow));
   const std::vector<size_t>& slots = gate->get_slot_indexes(1 - GetParam());
   for (size_t index = 1; index < slots.size(); ++index) {
     const auto reuse_choices = [&](std::vector<SlotOts>& ots) {

@@ -72,7 +72,7 @@ std::optional<WindowDigits> choose_window_digits(const WindowFields& fields, uns
   return best == entry->second.end() ? std::nullopt : std::optional(best->digits);
 }
 
-// The blocks, the extension and the carries have independent costs, so each is measured with the others fixed. The most
+// The blocks, the rings and the carries have independent costs, so each is measured with the others fixed. The most
 // blocks and three levels of carries fit every spline.
 SplineOptions::SplineOptions(const SplineGateDescription& description, const CostWeights& weights) : weights_(weights) {
   std::vector<Option> variants;
@@ -104,8 +104,9 @@ SplineOptions::SplineOptions(const SplineGateDescription& description, const Cos
     }
     variants.clear();
   };
-  measure_variant({digits, base.form.block_bits, false});
-  combine_variants(&SplineForm::has_extension);
+  measure_variant({digits, base.form.block_bits, SplineRings::kOutput});
+  measure_variant({digits, base.form.block_bits, SplineRings::kSplit});
+  combine_variants(&SplineForm::rings);
   for (unsigned level_count = 1; level_count < kMaxWindowLevelCount; ++level_count) {
     if (const auto other_digits = choose_window_digits(description.get_fields(), level_count, weights)) {
       measure_variant({*other_digits, base.form.block_bits});
