@@ -4,11 +4,12 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 
 from conftest import wait_until
-from harness.cluster import Cluster, get_server_names
+from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
 from harness.programs import DEFAULT_BINARY, Program
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan
@@ -80,10 +81,9 @@ def iterate_distinct_interruptions(gateway, name):
             yield
 
 
-def discard_witnesses(gateway):
-    """Leaves the stopped gateway only its own evidence of a restore."""
-    gateway.cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
-    gateway.cluster.restart_nodes(get_server_names(0))
+def wait_for_tombstone_copy(gateway):
+    """Returns once the gateway's file has the tombstone of an outdated report."""
+    wait_until(lambda: b"\x08\x09\x12\x10" in gateway.tombstone_file.read_bytes())  # Its kind, and the tag of its id.
 
 
 def read_start_error(gateway):
@@ -131,20 +131,33 @@ def list_hold_causes(gateway):
 
 
 def end_restore(gateway):
-    """Returns the number of released reports. Those from before the restore stay held."""
-    return gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST").json["report_count"]
+    """The reports from before the restore stay held."""
+    assert gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST").json == {"report_count": 0}
 
 
 def refuse_all_reports(gateway):
     gateway.pacs.select_status = lambda _: OUT_OF_RESOURCES
 
 
-def deliver_reports(gateway):
-    """Returns the Patient IDs in the PACS, once every request has ended and every report that is not held has left."""
+def wait_for_deferrals(gateway, count):
+    """Returns the request ids, once the only queued reports are `count` whose images the PACS has not confirmed."""
+
+    def list_deferred_reports():
+        reports = gateway.send_request("/v1/reports").json["reports"]
+        are_deferred = all(
+            re.search("does not have the image|study under", report["last_error"] or "") for report in reports
+        )
+        return len(reports) == count and are_deferred and [reports]
+
+    return [report["request_id"] for report in wait_until(list_deferred_reports, 120)[0]]
+
+
+def deliver_reports(gateway, deferred_count=0):
+    """Returns the Patient IDs in the PACS, once every request has ended and every report is sent, held or deferred."""
     gateway.pacs.select_status = lambda _: SUCCESS
     for request in gateway.send_request("/v1/status").json["recent_requests"]:
         gateway.wait_for_result(request["request_id"])
     gateway.wait_for_outcomes()
     gateway.send_request("/v1/reports/retry", method="POST")
-    wait_until(lambda: not gateway.send_request("/v1/reports").json["reports"], 60)
+    wait_for_deferrals(gateway, deferred_count)
     return sorted({report.PatientID for report in gateway.pacs.stored_reports})

@@ -14,9 +14,8 @@ from harness.dicom_files import encode_dataset
 from mock_pacs import create_scan, start_reporting_gateway
 from pydicom.uid import SecondaryCaptureImageStorage, generate_uid
 from small_models import compile_linear_model
-from spot_model import compile_spot_model
-from test_gateway_corrections import create_noise, list_reports, reject_associations, run_command
-from test_gateway_corrections import create_scan as create_large_scan
+from spool_operations import deliver_reports
+from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 
 DICOM_TYPE = {"Content-Type": "application/dicom"}
@@ -96,70 +95,26 @@ def test_slow_first_upload_does_not_undo_a_refused_correction(gateways):
         assert finish_uploads() == [503, 200]
 
 
-@pytest.mark.parametrize("is_refused", [False, True], ids=["erased", "refused"])
-def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateways, is_refused):
-    scan = create_scan(PatientID="MISFILED")
-    correction = assign_new_uids(scan, PatientID="REFILED")
-    with contextlib.ExitStack() as stack:
-        finish_uploads = start_slow_uploads(stack, gateways[0], [scan])
-        if is_refused:
-            correction.ViewPosition = "LL"
-        gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
-        if not is_refused:
-            run_command(gateways[1], "erase", patient_id="REFILED")
-        assert finish_uploads() == [503]
-
-
-def test_slow_first_upload_does_not_outlast_its_correction_with_another_modality(gateways):
-    scan = create_scan(PatientID="MISORDERED")
-    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF")
-    with contextlib.ExitStack() as stack:
-        finish_uploads = start_slow_uploads(stack, gateways[0], [scan])
-        gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
-        assert finish_uploads() == [503]
-
-
-def test_slow_first_upload_gets_no_report_after_its_correction_with_another_class(run_twinfer, start_cluster, tmp_path):
-    scan = create_scan(PatientID="MISORDERED")
-    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF", SOPClassUID=SecondaryCaptureImageStorage)
-    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway, contextlib.ExitStack() as stack:
-        gateway.pacs.index.add_instances(scan)
-        finish_uploads = start_slow_uploads(stack, gateway, [scan])
-        gateway.pacs.index.replace_instance(scan, correction)
-        gateway.send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
-        assert finish_uploads() == [200]
-        assert "does not have the image" in gateway.wait_for_deferral(scan)
-
-
-def test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_original(gateways):
-    scans = [
-        create_large_scan(PatientID="UNTIMED", PixelData=create_noise(index), StudyTime=f"01010{index}")
-        for index in range(3)
+def test_slow_first_upload_gets_no_report_after_its_correction_with_new_uids(run_twinfer, start_cluster, tmp_path):
+    changes = [
+        {"PatientID": "ERASED"},
+        {"ViewPosition": "LL"},
+        {"ViewPosition": "LL", "StudyTime": ""},
+        {"PixelData": b"00"},
+        {"Modality": "RF"},
+        {"Modality": "RF", "SOPClassUID": SecondaryCaptureImageStorage},
     ]
-    with contextlib.ExitStack() as stack:
-        finish_uploads = start_slow_uploads(stack, gateways[0], scans)
-        for scan, defect in [(scans[0], {"ViewPosition": "LL", "StudyTime": ""}), (scans[1], {"PixelData": b"00"})]:
-            correction = assign_new_uids(scan, PatientID="REFILED", **defect)
-            gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
-        assert finish_uploads() == [503, 503, 200]
-
-
-def test_slow_uploads_that_end_during_their_refused_correction_get_no_report(run_twinfer, start_cluster, tmp_path):
-    model, scan = compile_spot_model(run_twinfer, tmp_path), create_large_scan(PixelData=create_noise(0))
-    pixels = scan.pixel_array.repeat(8, 0).repeat(8, 1)  # Prolongs the time between the correction's transactions.
-    size = {"Rows": pixels.shape[0], "Columns": pixels.shape[1]}
-    correction = assign_new_uids(scan, PatientID="REFILED", ViewPosition="LL", PixelData=pixels.tobytes(), **size)
-    with (
-        start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=model) as gateway,
-        reject_associations(gateway.pacs),
-        open_connection(gateway) as connection,
-        contextlib.ExitStack() as stack,
-    ):
-        finish_uploads = start_slow_uploads(stack, gateway, [assign_new_uids(scan) for _ in range(8)])
-        connection.request("POST", "/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
-        accepted_count = finish_uploads().count(200)
-        assert connection.getresponse().status == 202
-        assert len(list_reports(gateway, "/held")) == accepted_count
+    scans = [create_scan(index, PatientID="MISFILED") for index in range(len(changes))]
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway, contextlib.ExitStack() as stack:
+        gateway.pacs.index.add_instances(*scans, unchanged := create_scan(9, PatientID="UNCHANGED"))
+        finish_uploads = start_slow_uploads(stack, gateway, [*scans, unchanged])
+        for scan, change in zip(scans, changes, strict=True):
+            correction = assign_new_uids(scan, **{"PatientID": "REFILED"} | change)
+            gateway.pacs.index.replace_instance(scan, correction)
+            gateway.send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
+        run_command(gateway, "erase", patient_id="ERASED")
+        assert finish_uploads() == [200] * (len(scans) + 1)
+        assert set(deliver_reports(gateway, deferred_count=len(scans))) - {"ERASED"} == {"UNCHANGED"}
 
 
 def test_change_without_a_match_refuses_a_slow_first_upload(gateways):

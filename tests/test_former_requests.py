@@ -19,7 +19,7 @@ from harness.programs import Program
 from mock_pacs import SUCCESS, ReportingGateway, create_scan
 from small_models import compile_linear_model
 from spool_operations import deliver_reports, refuse_all_reports, store_scan
-from test_gateway_corrections import list_reports, run_command
+from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 from test_release_data import SCAN
 from test_spool_format3 import prepare_gateway
@@ -79,13 +79,14 @@ def test_study_that_spans_the_upgrade_has_one_patient(start_gateway):
         assert len(run_command(gateway, "erase", study_instance_uid=scan.StudyInstanceUID)) == 2
 
 
-@pytest.mark.parametrize(("release", "expected"), [("0.2.0", ["CHANGED", "EQUAL"]), ("0.1.0", ["CHANGED"])])
-def test_correction_with_new_uids_holds_the_report_of_an_earlier_release(start_gateway, release, expected):
+@pytest.mark.parametrize(("release", "scans"), [("0.2.0", MISFILED_SCANS), ("0.1.0", MISFILED_SCANS[1:])])
+def test_correction_with_new_uids_stops_the_report_of_an_earlier_release(start_gateway, release, scans):
     gateway = start_gateway(release)
     gateway.store_scans([create_scan(4, PatientID="RIGHT"), create_scan(6, PatientID="RIGHT", **STUDY_TIME)])
-    held_ids = [item["request_id"] for item in list_reports(gateway, "/held") if item["cause"] == "possible_correction"]
-    requests = [run_command(gateway, "find", patient_id=patient_id)[0] for patient_id in expected]
-    assert sorted(held_ids) == sorted(request["request_id"] for request in requests)
+    gateway.pacs.index.remove_instances(*MISFILED_SCANS)
+    gateway.pacs.select_status = lambda _: SUCCESS
+    gateway.send_request("/v1/reports/release", method="POST")
+    assert all("does not have the image" in gateway.wait_for_deferral(scan) for scan in scans)
 
 
 def test_correction_without_a_study_time_stops_the_report_of_0_1_0(start_gateway):
@@ -93,7 +94,6 @@ def test_correction_without_a_study_time_stops_the_report_of_0_1_0(start_gateway
     gateway.store_scans([correction := create_scan(5, PatientID="RIGHT")])
     gateway.pacs.index.replace_instance(MISFILED_SCANS[1], correction)
     gateway.pacs.select_status = lambda _: SUCCESS
-    assert gateway.send_request("/v1/reports/release", method="POST").json["report_count"] >= 1
     assert "does not have the image" in gateway.wait_for_deferral(MISFILED_SCANS[1])
 
 

@@ -19,6 +19,7 @@ from harness.dicom_peers import Orthanc, parse_report
 from mock_pacs import CANNOT_UNDERSTAND, OUT_OF_RESOURCES, SUCCESS, start_reporting_gateway
 from PIL import Image
 from pydicom import Dataset, uid
+from spool_operations import wait_for_deferrals
 from spot_model import FINDING_FLAGS, compile_spot_model, draw_spots, locate_tints
 from test_gateway_resends import INELIGIBLE, change_scan
 
@@ -69,6 +70,16 @@ def run_command(gateway, action, **selector):
     response = gateway.send_request(f"/v1/requests/{action}", json.dumps(selector))
     assert response.status == 200, response.body
     return response.json["requests"]
+
+
+def drop_deferred_reports(gateway, count=1):
+    """Fails unless exactly `count` reports wait for the PACS's confirmation, and none is held."""
+    for request in gateway.send_request("/v1/status").json["recent_requests"]:
+        gateway.wait_for_result(request["request_id"])
+    request_ids = wait_for_deferrals(gateway, count)
+    assert list_reports(gateway, "/held") == []
+    assert all(gateway.send_request(f"/v1/reports/{item}/drop", b"").status == 200 for item in request_ids)
+    return request_ids
 
 
 def list_patients(gateway, scan):
@@ -130,7 +141,7 @@ def test_report_and_overlay_keep_a_right_justified_patient_id(gateway):
     assert len(run_command(gateway, "find", patient_id="4711")) == 1
 
 
-def test_correction_with_a_nearly_equal_picture_holds_the_report_until_its_resend(gateway):
+def test_correction_with_a_nearly_equal_picture_gets_the_only_report(gateway):
     changes = [
         {"WindowCenter": 100, "WindowWidth": 90},
         {"PixelData": compress_lossily(create_scan(), 75)},
@@ -141,14 +152,13 @@ def test_correction_with_a_nearly_equal_picture_holds_the_report_until_its_resen
     corrections = [change_scan(scan, PatientID="RIGHT", **change) for scan, change in zip(scans, changes, strict=True)]
     with reject_associations(gateway.pacs):
         gateway.store_scans(scans + corrections)
-    assert [list_patients(gateway, scan) for scan in scans] == [["RIGHT"] * 2] * len(scans)
-    assert len(list_reports(gateway, "/held")) == len(scans)
+    wait_for_deferrals(gateway, len(scans))
     gateway.store_scans(corrections)
-    assert list_reports(gateway, "/held") == []
+    drop_deferred_reports(gateway, len(scans))
     assert [list_patients(gateway, scan) for scan in scans] == [["RIGHT"] * 2] * len(scans)
 
 
-def test_smooth_picture_is_recognised_by_its_edges(gateway):
+def test_other_scan_under_the_uid_of_a_corrected_image_gets_its_report(gateway):
     scan = create_scan(PatientID="WRONG", PixelData=draw_spots(WIDTH, HEIGHT, SPOT).tobytes())
     other_scan = change_scan(scan, PatientID="OTHER", PixelData=draw_spots(WIDTH, HEIGHT, (0.5, 0.3), seed=1).tobytes())
     with reject_associations(gateway.pacs):
@@ -157,9 +167,9 @@ def test_smooth_picture_is_recognised_by_its_edges(gateway):
         )
     wait_until(lambda: len(gateway.pacs.find_reports(scan)) == 2, 60)
     gateway.pacs.index.add_instances(other_scan)  # The PACS has one image per UID.
+    wait_until(lambda: len(gateway.pacs.find_reports(scan)) == 4, 60)
+    drop_deferred_reports(gateway)
     assert list_patients(gateway, scan) == ["OTHER", "OTHER", "RIGHT", "RIGHT"]
-    (held_report,) = list_reports(gateway, "/held")
-    assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
 
 
 def test_cancellation_withdraws_the_report_of_an_image_whose_correction_has_new_uids(gateway):
@@ -172,7 +182,7 @@ def test_cancellation_withdraws_the_report_of_an_image_whose_correction_has_new_
 
 
 @pytest.mark.parametrize("prefix", ["Acquisition", "Content", "Study"])
-def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gateway, prefix):
+def test_correction_with_new_uids_stops_only_the_report_of_its_original(gateway, prefix):
     acquisition = {f"{prefix}Date": "20260102", f"{prefix}Time": f"0304{len(prefix):02}"}
     wrong = create_scan(PatientID="WRONG", **acquisition)
     simultaneous = create_scan(1, PatientID="OTHER", PixelData=draw_spots(WIDTH, HEIGHT, (0.5, 0.3)).tobytes())
@@ -186,10 +196,9 @@ def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gatew
     ]
     with reject_associations(gateway.pacs):
         gateway.store_scans(scans)
+        gateway.pacs.index.replace_instance(wrong, correction)
+    drop_deferred_reports(gateway)
     assert [len(list_patients(gateway, scan)) for scan in scans] == [2, 0, 2, 2, 2]
-    (held_report,) = list_reports(gateway, "/held")
-    assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
-    run_command(gateway, "erase", request_id=held_report["request_id"])  # Later tests search for this picture.
 
 
 def drop_reports(gateway):
@@ -220,72 +229,76 @@ def create_noise(seed):
         ({"AcquisitionDate": "20260101", "AcquisitionTime": "030303"}, {"AcquisitionDateTime": "20260101030303.000"}),
     ],
 )
-def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway, original_time, corrected_time):
+def test_correction_with_new_uids_and_without_any_time_stops_the_report(gateway, original_time, corrected_time):
     other = create_scan(PatientID="OTHER", PixelData=create_noise(1), **original_time)
     wrong = create_scan(PatientID="WRONG", PixelData=create_noise(2), **original_time)
     scans = [other, wrong, create_scan(PatientID="RIGHT", PixelData=compress_lossily(wrong, 75), **corrected_time)]
     with reject_associations(gateway.pacs):
         gateway.store_scans(scans)
+        gateway.pacs.index.replace_instance(wrong, scans[2])
+    drop_deferred_reports(gateway)
     assert [list_patients(gateway, scan) for scan in scans] == [["OTHER"] * 2, [], ["RIGHT"] * 2]
-    assert len(drop_held_reports(gateway)) == 1
 
 
 @pytest.mark.parametrize("source_index", [0, 1])
 @pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
-def test_correction_with_new_uids_of_any_version_holds_the_report(gateway, keyword, source_index):
+def test_correction_with_new_uids_of_any_version_stops_the_report(gateway, keyword, source_index):
     first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
     versions = [first, change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})]
     with reject_associations(gateway.pacs):
         correction = change_scan(versions[source_index], PatientID="RIGHT", SOPInstanceUID=uid.generate_uid())
         gateway.store_scans([*versions, correction])
         gateway.pacs.index.replace_instance(first, correction)
+    drop_deferred_reports(gateway)
     assert list_patients(gateway, first) == ["RIGHT"] * 2
-    assert len(drop_held_reports(gateway)) == 1
 
 
-@pytest.mark.parametrize(
-    ("change", "held_count"),
-    [
-        ({"PatientName": "Birch^Bob"}, 1),
-        ({"PatientBirthDate": "19800202"}, 1),
-        ({"PatientName": "ALDER^ANN^^", "PatientBirthDate": ""}, 0),
-    ],
-)
-def test_name_and_birth_date_decide_if_a_copy_with_new_uids_adds_an_issuer(gateway, change, held_count):
+@pytest.mark.parametrize("change", [{"PatientName": "Birch^Bob"}, {"PatientBirthDate": "19800202"}])
+def test_correction_with_new_uids_that_only_adds_an_issuer_to_the_id_gets_the_only_report(gateway, change):
     scan = create_scan(PatientName="Alder^Ann", PatientBirthDate="19500101")
+    correction = change_scan(scan, IssuerOfPatientID="EAST", SOPInstanceUID=uid.generate_uid(), **change)
     with reject_associations(gateway.pacs):
-        gateway.store_scans(
-            [scan, change_scan(scan, IssuerOfPatientID="EAST", SOPInstanceUID=uid.generate_uid(), **change)]
-        )
-    assert len(drop_held_reports(gateway)) == held_count
-    drop_reports(gateway)
+        gateway.store_scans([scan, correction])
+        gateway.pacs.index.replace_instance(scan, correction)
+    drop_deferred_reports(gateway)
+    assert [report.IssuerOfPatientID for report in gateway.pacs.find_reports(scan)] == ["EAST"] * 2
 
 
 @pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
 @pytest.mark.parametrize("copy_seed", [10, 16])
-def test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids(gateway, keyword, copy_seed):
+def test_revert_of_a_correction_with_new_uids_stops_its_report(gateway, keyword, copy_seed):
     first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
     resend = change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})
     with reject_associations(gateway.pacs):
         copy = change_scan(first, PatientID="COPY", SOPInstanceUID=uid.generate_uid())
         gateway.store_scans([first, copy, change_scan(copy, PixelData=create_noise(copy_seed)), resend])
         gateway.pacs.index.replace_instance(copy, resend)
+    drop_deferred_reports(gateway)
     assert list_patients(gateway, first) == ["VERSIONED"] * 2
-    assert len(drop_held_reports(gateway)) == 1
+
+
+def erase_and_list_named_ids(gateway, patient_id):
+    """Returns the other requests that the erasure asks the administrator to examine."""
+    response = gateway.send_request("/v1/requests/erase", json.dumps({"patient_id": patient_id})).json
+    return {*response["other_patient_request_ids"], *response["orphaned_request_ids"]}
+
+
+def find_request_id(gateway, scan):
+    return run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)[0]["request_id"]
 
 
 @pytest.mark.parametrize(("view", "keyword"), [("PA", "AcquisitionDateTime"), ("PA", "PixelData"), ("LL", "PixelData")])
-def test_erasure_finds_a_report_that_was_held_for_an_earlier_version(gateway, view, keyword):
+def test_erasure_names_the_last_version_of_an_image_that_was_corrected_with_a_new_uid(gateway, view, keyword):
     first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
+    correction = change_scan(first, PatientID="HOLDER", SOPInstanceUID=uid.generate_uid(), ViewPosition=view)
     with reject_associations(gateway.pacs):
         gateway.store_scans(
             [first, change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})]
         )
-        send_scan(gateway, change_scan(first, PatientID="HOLDER", SOPInstanceUID=uid.generate_uid(), ViewPosition=view))
-    (dropped_id,) = drop_held_reports(gateway)
-    response = gateway.send_request("/v1/requests/erase", '{"patient_id": "HOLDER"}').json
-    expected = (3, False) if keyword == "AcquisitionDateTime" else (int(view == "PA"), True)
-    assert (response["request_count"], dropped_id in response["other_patient_request_ids"]) == expected
+        send_scan(gateway, correction)
+        gateway.pacs.index.replace_instance(first, correction)
+    (dropped_id,) = drop_deferred_reports(gateway)
+    assert dropped_id in erase_and_list_named_ids(gateway, "HOLDER")
 
 
 def drop_deferred_report(gateway, scan):
@@ -332,22 +345,25 @@ def test_saturating_window_does_not_hide_a_correction_without_a_time(gateway, sa
     scans[saturated_index].update({"WindowCenter": 64, "WindowWidth": 128})
     with reject_associations(gateway.pacs):
         gateway.store_scans(scans)
-    assert len(drop_held_reports(gateway)) == 1
+        gateway.pacs.index.replace_instance(*scans)
+    drop_deferred_reports(gateway)
     assert [list_patients(gateway, scan) for scan in scans] == [[], ["RIGHT"] * 2]
 
 
 @pytest.mark.parametrize("center", [95, 250])
-def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gateway, center):
+def test_saturated_picture_with_new_uids_stops_the_report(gateway, center):
     wrong = create_scan(PatientID="WRONG", PixelData=create_noise(4))
     attributes = {"AcquisitionDateTime": wrong.AcquisitionDateTime, "WindowCenter": center, "WindowWidth": 4}
     with reject_associations(gateway.pacs):
         gateway.store_scans([wrong])
-        send_scan(gateway, create_scan(PatientID="RIGHT", PixelData=wrong.PixelData, **attributes))
-    assert len(drop_held_reports(gateway)) == 1
+        send_scan(gateway, correction := create_scan(PatientID="RIGHT", PixelData=wrong.PixelData, **attributes))
+        gateway.pacs.index.replace_instance(wrong, correction)
+    drop_deferred_reports(gateway)
+    assert list_patients(gateway, wrong) == []
 
 
 @pytest.mark.parametrize(
-    ("time", "defect", "held_count"),
+    ("time", "defect", "corrected_count"),
     [
         ({"AcquisitionDateTime": "20260303030301"}, {"PixelData": b"00"}, 1),
         ({"StudyTime": "030302"}, {"PixelData": b"00"}, 1),
@@ -361,46 +377,41 @@ def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gat
         ),
     ],
 )
-def test_undecodable_correction_with_new_uids_holds_the_report(gateway, time, defect, held_count):
+def test_undecodable_image_with_new_uids_stops_the_report_that_it_corrects(gateway, time, defect, corrected_count):
     attributes = {"PixelData": create_noise(7)} | time
     with reject_associations(gateway.pacs):
-        gateway.store_scans([create_scan(PatientID="DECODABLE", **attributes)])
+        gateway.store_scans([scan := create_scan(PatientID="DECODABLE", **attributes)])
         status = send_scan(gateway, create_scan(PatientID="RIGHT", **attributes | defect))
-        held_reports = list_reports(gateway, "/held")
-        run_command(gateway, "erase", patient_id="DECODABLE")
+        gateway.pacs.index.remove_instances(*[scan] * corrected_count)
     assert status in (INELIGIBLE, CANNOT_UNDERSTAND)
-    assert len(held_reports) == held_count
+    drop_deferred_reports(gateway, corrected_count)
+    assert list_patients(gateway, scan) == ([] if corrected_count else ["DECODABLE"] * 2)
 
 
-def test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_time(gateway):
+@pytest.mark.parametrize("time", [{"StudyTime": ""}, {}])
+def test_erasure_names_the_delivered_original_of_a_recompressed_copy_with_a_new_uid(gateway, time):
     gateway.store_scans([wrong := create_scan(PatientID="FORMER", PixelData=create_noise(5), StudyTime="")])
     list_patients(gateway, wrong)
-    gateway.store_scans([right := create_scan(PatientID="LATER", PixelData=compress_lossily(wrong, 75), StudyTime="")])
+    right = create_scan(
+        PatientID="LATER", StudyInstanceUID=wrong.StudyInstanceUID, PixelData=compress_lossily(wrong, 75), **time
+    )
+    wrong_id = find_request_id(gateway, wrong)
+    gateway.pacs.index.replace_instance(wrong, right)
+    gateway.store_scans([right])
     list_patients(gateway, right)
-    assert gateway.send_request("/v1/requests/find", '{"patient_id": "LATER"}').json["other_patient_request_ids"]
+    assert wrong_id in erase_and_list_named_ids(gateway, "LATER")
 
 
-def test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time(gateway):
-    gateway.store_scans([wrong := create_scan(PatientID="UNTIMED", PixelData=create_noise(8), StudyTime="")])
-    list_patients(gateway, wrong)
-    gateway.store_scans([right := create_scan(PatientID="TIMED", PixelData=compress_lossily(wrong, 75))])
-    list_patients(gateway, right)
-    assert gateway.send_request("/v1/requests/find", '{"patient_id": "TIMED"}').json["other_patient_request_ids"]
-
-
-def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undecided_one(gateway):
-    scans = [
-        create_scan(PatientID=name, PixelData=create_noise(3), StudyTime="") for name in ["SENT", "DROPPED", "OWN"]
-    ]
+def test_erasure_names_the_dropped_and_the_delivered_request_of_equal_pixels_with_other_uids(gateway):
+    scans = [create_scan(PatientID=name, PixelData=create_noise(3)) for name in ["SENT", "DROPPED", "OWN"]]
     gateway.store_scans(scans[:1])
     assert list_patients(gateway, scans[0]) == ["SENT"] * 2
     with reject_associations(gateway.pacs):
         gateway.store_scans(scans[1:])
-    (dropped_id,) = drop_held_reports(gateway)
+        gateway.pacs.index.replace_instance(*scans[1:])
+    (dropped_id,) = drop_deferred_reports(gateway)
     warnings = gateway.run_requests_command("erase", "--patient-id", "OWN").stderr
-    assert gateway.send_request(f"/v1/requests/{dropped_id}").status == 404
-    (kept_request,) = run_command(gateway, "find", patient_id="SENT")
-    assert f"--request-id {kept_request['request_id']}" in warnings
+    assert all(f"--request-id {item}" in warnings for item in (dropped_id, find_request_id(gateway, scans[0])))
 
 
 @pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, {"ViewPosition": "LL"}, {"PixelData": b"00"}])
@@ -422,14 +433,15 @@ def test_equal_resends_of_an_image_and_its_anonymized_copy_get_no_second_report(
     assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
 
 
-def test_correction_with_another_window_names_the_delivered_report(gateway):
+@pytest.mark.parametrize("change", [{"PatientID": "RIGHT"}, {"WindowWidth": 260}])
+def test_correction_of_the_patient_or_the_window_names_the_delivered_report(gateway, change):
     gateway.store_scans([scan := create_scan(PatientID="WRONG")])
     list_patients(gateway, scan)
-    gateway.store_scans([change_scan(scan, PatientID="RIGHT", WindowWidth=260)])
+    gateway.store_scans([change_scan(scan, **change)])
     list_patients(gateway, scan)
-    reports = {report.PatientID: report for report in gateway.pacs.find_reports(scan) if report.Modality == "SR"}
-    uids = [element.value for element in reports["RIGHT"].iterall() if element.keyword == "ReferencedSOPInstanceUID"]
-    assert reports["WRONG"].SOPInstanceUID in uids
+    first, second = (report for report in gateway.pacs.find_reports(scan) if report.Modality == "SR")
+    uids = [element.value for element in second.iterall() if element.keyword == "ReferencedSOPInstanceUID"]
+    assert first.SOPInstanceUID in uids
 
 
 def test_search_finds_the_original_of_a_refused_correction(gateway):
@@ -463,9 +475,10 @@ def test_erasure_names_the_original_of_a_refused_correction_with_other_pixels(ga
         if is_delivered:
             list_patients(gateway, scan)
         send_scan(gateway, correction)
-    warnings = gateway.run_requests_command("erase", "--patient-id", "RECOMPRESSED").stderr
-    (original,) = run_command(gateway, "erase", study_instance_uid=scan.StudyInstanceUID)
-    assert f"--request-id {original['request_id']}" in warnings
+        gateway.pacs.index.replace_instance(scan, correction)
+    drop_deferred_reports(gateway, 0 if is_delivered else 1)
+    assert find_request_id(gateway, scan) in erase_and_list_named_ids(gateway, "RECOMPRESSED")
+    run_command(gateway, "erase", study_instance_uid=scan.StudyInstanceUID)
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
@@ -710,7 +723,7 @@ def test_image_of_a_version_without_labels_gets_a_report_later(run_twinfer, star
 
 def test_resend_rule_on_postgres(twinfer_binary, replicated_postgres):
     environment = os.environ | {"TWINFER_TEST_DATABASE_URL": replicated_postgres.create_database()}
-    command = [twinfer_binary.parent / "gateway_test", "--gtest_filter=ResendRuleTest.*:RandomResendTest.*"]
+    command = [twinfer_binary.parent / "gateway_test", "--gtest_filter=ResendRuleTest.*:RandomHistoryTest.*"]
     subprocess.run(command, env=environment, check=True)
 
 
@@ -736,6 +749,11 @@ class RandomImage:
 
     def find_requests(self):
         return run_command(self.gateway, "find", study_instance_uid=self.versions[0].StudyInstanceUID)
+
+    def has_only_deferred_reports(self):
+        reports = [request["report"] for request in self.find_requests()]
+        undelivered_reports = [report for report in reports if report["status"] in ("waiting", "queued", "refused")]
+        return all("another Patient ID" in report["cause"] for report in undelivered_reports)
 
     def run_action(self, action):
         self.expected = None
@@ -777,7 +795,9 @@ def test_random_sequences_end_with_the_report_of_the_last_version(
                 for index, image in enumerate(images):
                     image.run_action(image.random.choice(actions + ["note"] * (0 if index < 20 else 5)))
         for image in images:
-            assert list_patients(gateway, image.versions[0]) == ([image.expected.PatientID] if image.expected else [])
+            expected_patients = [image.expected.PatientID] if image.expected else []
+            wait_until(image.has_only_deferred_reports, 120)
+            assert [report.PatientID for report in gateway.pacs.find_reports(image.versions[0])] == expected_patients
 
 
 def read_real_scans(shared_data, **attributes):
@@ -789,7 +809,7 @@ def read_real_scans(shared_data, **attributes):
     ]
 
 
-def test_real_scans_under_one_uid_are_held_only_for_a_copy_under_another_patient(
+def test_real_scans_under_one_uid_are_neither_held_nor_superseded(
     run_twinfer, start_cluster, compile_model, shared_data, tmp_path
 ):
     scans = read_real_scans(shared_data, SOPInstanceUID="2.25.4711")[::2]
@@ -802,10 +822,9 @@ def test_real_scans_under_one_uid_are_held_only_for_a_copy_under_another_patient
         reject_associations(gateway.pacs),
     ):
         gateway.store_scans(scans)
-        assert list_reports(gateway, "/held") == []
         gateway.store_scans(copies)
-        held_uids = {report["study_instance_uid"] for report in list_reports(gateway, "/held")}
-        assert held_uids == {scan.StudyInstanceUID for scan in copies}
+        assert list_reports(gateway, "/held") == []
+        wait_until(lambda: gateway.get_metric("undelivered_result_count") == len(scans) + len(copies), 120)
 
 
 def test_real_scans_return_to_orthanc_from_a_pair_without_dealers(
@@ -828,12 +847,12 @@ def test_real_scans_return_to_orthanc_from_a_pair_without_dealers(
         assert len(json.loads(pacs.send_request("/studies"))) == len(scans)
 
 
-def test_mirrored_correction_holds_the_report_of_a_small_cropping_model(run_twinfer, start_cluster, compile_model):
+def test_mirrored_correction_gets_the_only_report_of_a_small_cropping_model(run_twinfer, start_cluster, compile_model):
     model = compile_model("--crop-fraction", "0.875")
-    with (
-        start_reporting_gateway(run_twinfer, start_cluster, model.parent, model=model) as gateway,
-        reject_associations(gateway.pacs),
-    ):
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, model=model) as gateway:
         scan = create_scan(PatientID="WRONG", PixelData=create_noise(6))
-        gateway.store_scans([scan, change_scan(scan, PatientID="RIGHT", PixelData=scan.pixel_array[:, ::-1].tobytes())])
-        assert list_reports(gateway, "/held")
+        correction = change_scan(scan, PatientID="RIGHT", PixelData=scan.pixel_array[:, ::-1].tobytes())
+        with reject_associations(gateway.pacs):
+            gateway.store_scans([scan, correction])
+        drop_deferred_reports(gateway)
+        assert list_patients(gateway, scan) == ["RIGHT"] * 2

@@ -5,7 +5,6 @@ import copy
 import json
 import sqlite3
 import subprocess
-import time
 
 import pytest
 from conftest import wait_until
@@ -14,7 +13,7 @@ from harness.dicom_peers import parse_content
 from harness.postgres import query_database, start_postgres
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
-from spool_operations import discard_witnesses, end_restore
+from spool_operations import end_restore, wait_for_deferrals, wait_for_tombstone_copy
 
 INELIGIBLE, UNREADABLE = 0xB006, 0xC000
 
@@ -128,6 +127,7 @@ def test_refused_correction_withdraws_or_holds_the_report_of_the_wrong_patient(s
         "MIRRORED": (INELIGIBLE, {"ViewPosition": "LL", "PatientOrientation": ["A", "H"]}),
         "ACCEPTED": (SUCCESS, {"PatientOrientation": ["R", "F"]}),
         "OTHER_SCAN": (INELIGIBLE, {"ViewPosition": "LL", "PixelData": create_scan(seed=1).PixelData}),
+        "REDRAWN": (INELIGIBLE, {"PatientID": "REDRAWN", "ViewPosition": "LL", "PixelData": truncated_pixels}),
         "COPY": (UNREADABLE, {"PatientID": "COPY", "PixelData": truncated_pixels}),
     }
     scans = {patient_id: create_scan(PatientID=patient_id) for patient_id in changes}
@@ -137,18 +137,19 @@ def test_refused_correction_withdraws_or_holds_the_report_of_the_wrong_patient(s
             for patient_id, (status, attributes) in changes.items():
                 correction = change_scan(scans[patient_id], **{"PatientID": "CORRECT"} | attributes)
                 assert association.send_c_store(correction).Status == status, patient_id
-        gateway.pacs.index.add_instances(*(scans[patient_id] for patient_id in scans if patient_id != "ACCEPTED"))
+        gateway.pacs.index.add_instances(
+            *(scans[name] for name in ("LATERAL", "NO_STUDY", "OTHER_SCAN", "COPY", "REDRAWN"))
+        )
         gateway.pacs.select_status = lambda _: SUCCESS
+        for request_id in wait_for_deferrals(gateway, 3):  # TRUNCATED, MIRRORED and ACCEPTED
+            assert gateway.send_request(f"/v1/reports/{request_id}/drop", method="POST").json == {"report_count": 1}
         assert sorted(report.PatientID for report in collect_reports(gateway, 3)) == ["COPY", "CORRECT", "OTHER_SCAN"]
 
-        held = list_held_images(gateway)
-        assert held.keys() == {scans[patient_id].SOPInstanceUID for patient_id in ("TRUNCATED", "MIRRORED", "ACCEPTED")}
-        assert {report["cause"] for report in held.values()} == {"possible_correction"}
-        wait_until(lambda: gateway.get_metric("held_report_count") == 3)
-        for patient_id, action in [("TRUNCATED", "release"), ("MIRRORED", "drop"), ("ACCEPTED", "drop")]:
-            path = f"/v1/reports/{held[scans[patient_id].SOPInstanceUID]['request_id']}/{action}"
-            assert gateway.send_request(path, method="POST").json == {"report_count": 1}
-        assert [report.PatientID for report in collect_reports(gateway, 1)] == ["TRUNCATED"]
+        ((instance_uid, held),) = list_held_images(gateway).items()
+        assert (instance_uid, held["cause"]) == (scans["REDRAWN"].SOPInstanceUID, "possible_correction")
+        wait_until(lambda: gateway.get_metric("held_report_count") == 1)
+        assert gateway.send_request(f"/v1/reports/{held['request_id']}/release", b"").json == {"report_count": 1}
+        assert [report.PatientID for report in collect_reports(gateway, 1)] == ["REDRAWN"]
         wait_until(lambda: gateway.get_metric("held_report_count") == 0)
 
 
@@ -171,7 +172,7 @@ def take_snapshot(gateway):
     return restore_snapshot
 
 
-@pytest.mark.parametrize("evidence", ["watermark", "downtime", "command", "witness"])
+@pytest.mark.parametrize("evidence", ["watermark", "command", "none"])
 def test_restored_spool_holds_a_report_that_a_correction_had_withdrawn(run_twinfer, start_gateway, evidence):
     moved, resent, released = (create_scan(PatientID=patient_id) for patient_id in ("INCORRECT", "RESENT", "RELEASED"))
     correction = change_scan(moved, PatientID="CORRECT")
@@ -184,30 +185,29 @@ def test_restored_spool_holds_a_report_that_a_correction_had_withdrawn(run_twinf
         wait_until(lambda: any(report.PatientID == "CORRECT" for report in gateway.pacs.offered_reports))
         watermark = gateway.data_directory / "spool.watermark"
         wait_until(lambda: int(watermark.read_text().split()[1]) == 8)  # Four acceptances and four outcomes.
+        wait_for_tombstone_copy(gateway)
         gateway.cluster.kill_node("gateway0")
 
         restore_snapshot(includes_watermark=evidence != "watermark")
-        if evidence != "witness":
-            discard_witnesses(gateway)
-        if evidence == "downtime":
-            gateway.config_file.write_text("max_spool_downtime_s = 1\n" + gateway.config_file.read_text())
-            time.sleep(1)
-        elif evidence == "command":
+        if evidence == "command":
             assert (
                 run_twinfer("spool", "mark-restored", "--config", gateway.config_file).stdout == "3 reports are held\n"
             )
         gateway.pacs.select_status = lambda _: SUCCESS
         gateway.cluster.restart_node("gateway0")
+        held_scans = [moved] if evidence == "none" else [moved, resent, released]
         wait_until(lambda: list_held_images(gateway))
-        if evidence != "downtime":  # An outage holds no new report.
-            assert end_restore(gateway) == 0
-        assert collect_reports(gateway, 0) == []
-        assert list_held_images(gateway).keys() == {scan.SOPInstanceUID for scan in (moved, resent, released)}
-        assert gateway.get_metric("held_report_count") == 3
+        end_restore(gateway)
+        reports = collect_reports(gateway, 3 - len(held_scans))
+        assert len(reports) == 3 - len(held_scans)
+        assert list_held_images(gateway).keys() == {scan.SOPInstanceUID for scan in held_scans}
+        assert gateway.get_metric("held_report_count") == len(held_scans)
 
         gateway.store_scans([correction, resent])
-        assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": 1}
-        assert sorted(report.PatientID for report in collect_reports(gateway, 3)) == ["CORRECT", "RELEASED", "RESENT"]
+        released_count = gateway.send_request("/v1/reports/release", method="POST").json["report_count"]
+        assert released_count == (0 if evidence == "none" else 1)
+        reports += collect_reports(gateway, len(held_scans))
+        assert sorted(report.PatientID for report in reports) == ["CORRECT", "RELEASED", "RESENT"]
 
 
 def test_damaged_sqlite_page_stops_the_gateway_until_the_spool_is_recovered(run_twinfer, start_cluster, tmp_path):

@@ -43,6 +43,22 @@ def test_a_module_includes_only_earlier_modules_and_the_product_includes_no_fake
     assert violations == []
 
 
+def test_a_layer_of_the_gateway_includes_only_earlier_layers_and_only_the_spool_has_sql():
+    layers = ["core", "rendering", "reconciliation", "spool", "evaluation", "recovery", "intake", "dicom", "delivery"]
+    layers += ["http", "."]
+    violations = []
+    for path in (path for pattern in ("*.cc", "*.h") for path in (SOURCE_DIRECTORY / "gateway").rglob(pattern)):
+        layer, text = path.parent.relative_to(SOURCE_DIRECTORY / "gateway").as_posix(), path.read_text()
+        if layer == "testing" or path.name.endswith("_test.cc"):
+            continue
+        for included_layer in re.findall(r'^#include "gateway/(\w+(?=/)|)', text, re.MULTILINE):
+            if layers.index(included_layer or ".") > layers.index(layer):
+                violations.append(f"{layer}/{path.name} includes {included_layer or 'the top layer'}")
+        if layer != "spool" and re.search(r"\b(query_rows|query_ids|execute_statement)\(|transaction.send_query", text):
+            violations.append(f"{layer}/{path.name} runs SQL")
+    assert violations == []
+
+
 def test_the_readme_lists_every_page():
     table = (REPOSITORY / "README.md").read_text().split("## Documentation")[1]
     assert set(re.findall(r"\(docs/(.*?)\)", table)) == {path.name for path in (REPOSITORY / "docs").glob("*.md")}

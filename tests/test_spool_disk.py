@@ -11,12 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import wait_until
 from gateway_client import compile_chest_model
-from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
+from mock_pacs import create_scan, start_reporting_gateway
 from small_models import write_scans
 from spool_operations import (
     create_rejection_note,
     deliver_reports,
-    discard_witnesses,
     inject_fault,
     is_ready,
     iterate_distinct_interruptions,
@@ -222,7 +221,6 @@ def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     gateway.spool_file.write_bytes(old_contents)
     gateway.spool_file.with_name("spool.sqlite-wal").unlink()
     gateway.tombstone_file.unlink()  # It would repeat the erasure and the drop.
-    discard_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
     assert list_hold_causes(gateway) == ["restored_spool"]
 
@@ -344,8 +342,7 @@ def run_unready_gateway(gateway):
             process.kill()
 
 
-@pytest.mark.parametrize("has_witness", [True, False])
-def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway, has_witness):
+def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway):
     scan, gateway.cluster.database_url = create_scan(PatientID="WRONG"), None
     gateway.store_scans([scan])
     gateway.cluster.kill_node("gateway0")
@@ -354,17 +351,11 @@ def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway, has_wi
     gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
-    if not has_witness:
-        discard_witnesses(gateway)
+    gateway.tombstone_file.unlink()  # It then equals a restart, so only the PACS knows the correction.
     gateway.cluster.restart_node("gateway0")
-    if has_witness:
-        assert "WRONG" not in deliver_reports(gateway)
-    else:  # It equals a restart, so only the PACS knows the correction.
-        gateway.pacs.select_status = lambda _: SUCCESS
-        assert "another Patient ID" in gateway.wait_for_deferral(scan)
+    assert deliver_reports(gateway, deferred_count=1) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long outage equals a restored snapshot")
 def test_reports_leave_by_themselves_after_a_long_outage(gateway):
     gateway.store_scans([create_scan(PatientID="WAITING")])
     gateway.cluster.kill_node("gateway0")

@@ -4,7 +4,6 @@ import itertools
 import json
 import shutil
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -16,7 +15,6 @@ from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
     deliver_reports,
-    end_restore,
     list_hold_causes,
     read_start_error,
     refuse_all_reports,
@@ -24,6 +22,7 @@ from spool_operations import (
     run_until_sync,
     set_database_url,
     store_scan,
+    wait_for_tombstone_copy,
 )
 from test_gateway_resends import change_scan, take_snapshot
 
@@ -47,26 +46,29 @@ def gateways(run_twinfer, start_cluster, replicated_postgres, tmp_path):
         yield moving, shared
 
 
-def test_move_holds_the_reports_of_an_image_that_the_database_has_in_another_version(gateways):
+def test_move_sends_no_report_of_an_image_that_the_database_has_in_another_version(gateways):
     moving, shared = gateways
-    wrong, lateral, copied, plain = (
-        create_scan(index, PatientID=name) for index, name in enumerate(["WRONG", "LATERAL", "COPIED", "PLAIN"])
+    wrong, lateral, copied, plain, redrawn = (
+        create_scan(index, PatientID=name)
+        for index, name in enumerate(["WRONG", "LATERAL", "COPIED", "PLAIN", "REDRAWN"])
     )
     correction = change_scan(wrong, PatientID="RIGHT")
-    moving.store_scans([wrong, lateral, copied, plain])
+    moving.store_scans([wrong, lateral, copied, plain, redrawn])
     moving.cluster.kill_node("gateway0")
-    assert [store_scan(shared, scan) for scan in (correction, copied)] == [200, 200]
+    redrawn = change_scan(redrawn, PixelData=plain.PixelData)
+    assert [store_scan(shared, scan) for scan in (correction, copied, redrawn)] == [200] * 3
     store_scan(shared, change_scan(lateral, PatientID="OTHER", ViewPosition="LL"))
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving) == ["COPIED", "PLAIN"]
-    assert list_hold_causes(moving) == ["possible_correction"] * 3
-    moving.store_scans([correction])
-    assert deliver_reports(moving) == ["COPIED", "PLAIN", "RIGHT"]
+    assert deliver_reports(moving, deferred_count=2) == ["COPIED", "PLAIN", "RIGHT"]
+    assert list_hold_causes(moving) == ["possible_correction"] * 2
+    moving.store_scans([redrawn])
+    assert deliver_reports(moving, deferred_count=2) == ["COPIED", "PLAIN", "REDRAWN", "RIGHT"]
+    assert list_hold_causes(moving) == []
 
 
-def test_move_holds_the_reports_that_a_note_or_any_refused_image_in_the_database_concerns(gateways):
+def test_move_sends_no_report_that_a_note_or_any_refused_image_in_the_database_concerns(gateways):
     moving, shared = gateways
     rejected, transferred, lateral, plain = (
         create_scan(index, PatientID=name) for index, name in enumerate(["REJECTED", "TRANSFERRED", "LATERAL", "PLAIN"])
@@ -82,12 +84,12 @@ def test_move_holds_the_reports_that_a_note_or_any_refused_image_in_the_database
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving) == ["PLAIN"]
-    assert list_hold_causes(moving) == ["possible_correction"] * 3
+    assert deliver_reports(moving, deferred_count=2) == ["PLAIN"]
+    assert list_hold_causes(moving) == ["possible_correction"]
 
 
 @pytest.mark.parametrize("patient_ids", [("WRONG", "RIGHT"), ("RIGHT", "WRONG")])
-def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_version(
+def test_move_sends_no_report_whose_image_another_model_got_in_a_corrected_version(
     gateways, run_twinfer, tmp_path, patient_ids
 ):
     moving, shared = gateways
@@ -99,43 +101,48 @@ def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_versio
     moving.store_scans([moved, copied := create_scan(1, PatientID="COPIED")])
     moving.cluster.kill_node("gateway0")
     assert [store_scan(shared, scan) for scan in (change_scan(moved, PatientID=patient_ids[1]), copied)] == [200, 200]
+    moving.pacs.index.add_instances(change_scan(moved, PatientID="RIGHT"))
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving) == ["COPIED"]
-    assert list_hold_causes(moving) == ["possible_correction"] * 2
+    assert deliver_reports(moving, deferred_count=1) == ["COPIED", "RIGHT"]
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True])
-def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_uids_and_another_patient(
+def test_move_sends_no_report_whose_image_the_database_has_delivered_under_new_uids_and_another_patient(
     gateways, is_mirrored
 ):
     moving, shared = gateways
     acquisition = {"AcquisitionDate": "20270101", "AcquisitionTime": "101112"}
-    moving.store_scans(create_scan(seed, PatientID=name, **acquisition) for seed, name in enumerate(["WRONG", "OTHER"]))
+    scans = [create_scan(seed, PatientID=name, **acquisition) for seed, name in enumerate(["WRONG", "OTHER"])]
+    moving.store_scans(scans)
     moving.cluster.kill_node("gateway0")
     moving.pacs.select_status = lambda _: SUCCESS
     correction = create_scan(0, PatientID="RIGHT", **acquisition)
     if is_mirrored:
         correction.PixelData = correction.pixel_array[:, ::-1].tobytes()
+    moving.pacs.index.replace_instance(scans[0], correction)
     assert store_scan(shared, correction) == 200
     moving.pacs.wait_for_report(correction)
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving) == ["OTHER", "RIGHT"]
-    assert list_hold_causes(moving) == ["possible_correction"]
+    assert deliver_reports(moving, deferred_count=1) == ["OTHER", "RIGHT"]
 
 
 @pytest.mark.parametrize("is_correction_moved", [False, True])
-def test_move_finds_a_corrected_copy_behind_many_images_with_its_acquisition_time(gateways, is_correction_moved):
+def test_move_sends_no_report_of_a_corrected_copy_behind_many_images_with_its_acquisition_time(
+    gateways, is_correction_moved
+):
     moving, shared = gateways
     acquisition = {"AcquisitionDate": "20270101", "AcquisitionTime": "101112"}
     correction = create_scan(0, PatientID="RIGHT", **acquisition)
     correction.PixelData = correction.pixel_array[:, ::-1].tobytes()
     moving.pacs.select_status = lambda report: OUT_OF_RESOURCES if report.PatientID == "WRONG" else SUCCESS
     first, second = reversed(gateways) if is_correction_moved else gateways
-    assert store_scan(first, create_scan(0, PatientID="WRONG", **acquisition)) == store_scan(second, correction) == 200
+    wrong = create_scan(0, PatientID="WRONG", **acquisition)
+    assert store_scan(first, wrong) == store_scan(second, correction) == 200
+    moving.pacs.index.replace_instance(wrong, correction)
     moving.pacs.wait_for_report(correction)
     wait_until(lambda: not second.send_request("/v1/reports").json["reports"])
     for seed in range(1, 18):
@@ -144,11 +151,10 @@ def test_move_finds_a_corrected_copy_behind_many_images_with_its_acquisition_tim
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving) == ["OTHER", "RIGHT"]
-    assert list_hold_causes(moving) == ["possible_correction"]
+    assert deliver_reports(moving, deferred_count=1) == ["OTHER", "RIGHT"]
 
 
-def test_move_holds_a_report_whose_copy_with_new_uids_has_another_version(gateways, run_twinfer, tmp_path):
+def test_move_sends_no_report_whose_copy_with_new_uids_has_another_version(gateways, run_twinfer, tmp_path):
     moving, shared = gateways
     moving.store_scans([wrong := create_scan(PatientID="WRONG")])
     moving.cluster.kill_node("gateway0")
@@ -157,8 +163,9 @@ def test_move_holds_a_report_whose_copy_with_new_uids_has_another_version(gatewa
     wait_until(lambda: version.encode() in shared.send_request("/v2/models/chest").body)
     assert store_scan(shared, create_scan(PatientID="RIGHT", AcquisitionDateTime=wrong.AcquisitionDateTime)) == 200
     set_database_url(moving, shared.database_url)
+    moving.pacs.index.remove_instances(wrong)
     run_spool_command(moving, "move")
-    assert list_hold_causes(shared) == ["possible_correction"] * 2
+    assert deliver_reports(shared, deferred_count=1) == ["RIGHT"]
 
 
 def test_moved_notes_and_final_refusals_hold_the_reports_of_the_database(gateways):
@@ -192,7 +199,7 @@ def test_temporary_refusal_of_an_unchanged_image_holds_no_moved_report(gateways)
     assert deliver_reports(moving) == ["REPEATED"]
 
 
-def test_gateway_recognises_a_snapshot_by_the_witness_of_another_one(gateways):
+def test_snapshot_that_only_another_gateway_could_recognise_sends_no_corrected_report(gateways):
     other, shared = gateways
     other.cluster.stop_nodes(["gateway0", "gateway1"], signal.SIGKILL)
     shutil.rmtree(other.data_directory)
@@ -210,7 +217,7 @@ def test_gateway_recognises_a_snapshot_by_the_witness_of_another_one(gateways):
     other.cluster.kill_node("gateway1")
     restore_snapshot(includes_watermark=True)
     other.cluster.restart_node("gateway0")
-    assert "WRONG" not in deliver_reports(other)
+    assert "WRONG" not in deliver_reports(other, deferred_count=1)
 
 
 def test_recovery_and_move_keep_the_exclusions(gateways):
@@ -237,8 +244,6 @@ def test_clones_of_a_spool_move_into_one_database_and_revive_no_erased_request(g
         shutil.copytree(image_directory, moving.data_directory)
         moving.cluster.restart_node("gateway0")
         moving.store_scans([create_scan(PatientID=patient_id)])
-        if patient_id == "SECOND":  # Under one certificate, the second clone is a restored backup.
-            wait_until(lambda: end_restore(moving))
         moving.cluster.kill_node("gateway0")
         sqlite_text = set_database_url(moving, shared.database_url)
         run_spool_command(moving, "move")
@@ -276,15 +281,14 @@ def test_other_gateway_delivers_no_withdrawn_report_of_a_moved_snapshot(gateways
     restore_snapshot = take_snapshot(moving)
     moving.cluster.restart_node("gateway0")
     moving.store_scans([change_scan(wrong, PatientID="RIGHT")])
-    moving.wait_for_result(moving.submit_scan(moving.scans[0]).json["request_id"])  # Follows a witness.
+    wait_for_tombstone_copy(moving)
     moving.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     set_database_url(moving, shared.database_url)
-    output = run_spool_command(moving, "move").stdout
-    assert list_hold_causes(shared) == ["restored_spool"]
-    assert "all gateways of the database hold their new reports" in output
-    assert end_restore(shared) == 0
-    moving.cluster.restart_node("gateway0")  # Must not declare that restore again.
+    run_spool_command(moving, "move")
+    assert deliver_reports(shared) == []
+    assert list_hold_causes(shared) == ["possible_correction"]
+    moving.cluster.restart_node("gateway0")
     moving.store_scans([create_scan(1, PatientID="LIVE")])
     assert deliver_reports(moving) == ["LIVE"]
 
@@ -295,31 +299,16 @@ def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_pa
     moving.store_scans([create_scan(1, PatientID="COPIED")])
     moving.cluster.kill_node("gateway0")
     shutil.copytree(moving.data_directory.rename(tmp_path / "old_disk"), moving.data_directory)
-    moving.config_file.write_text("max_spool_downtime_s = 3\n" + moving.config_file.read_text())
-    time.sleep(3.5)
-    sqlite_text = set_database_url(moving, shared.database_url).removeprefix("max_spool_downtime_s = 3\n")
-    for _ in range(2):  # The copy is no longer old at the repetition.
-        result = run_spool_command(moving, "move", check=False)
-        assert result.returncode == 1 and "nothing has moved" in result.stderr
-        assert "Remove database_url" in result.stderr
-    assert store_scan(shared, create_scan(2, PatientID="BEFORE")) == 200
-    assert list_hold_causes(shared) == []
-
-    moving.config_file.write_text(sqlite_text)
     if is_backup:
         run_spool_command(moving, "mark-restored")
-    else:
-        moving.cluster.restart_node("gateway0")
-        moving.send_request("/v1/reports/release", method="POST")
-        moving.cluster.kill_node("gateway0")
     set_database_url(moving, shared.database_url)
+    assert store_scan(shared, create_scan(2, PatientID="BEFORE")) == 200
     run_spool_command(moving, "move")
     assert store_scan(shared, create_scan(3, PatientID="AFTER")) == 200
-    assert list_hold_causes(shared) == (["possible_replay", "restored_spool"] if is_backup else [])
-    if is_backup:
-        wait_until(lambda: "new reports are held" in shared.config_file.with_name("log").read_text())
-    moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving) == (["BEFORE"] if is_backup else ["AFTER", "BEFORE", "COPIED"])
+    assert list_hold_causes(shared) == ["restored_spool"]
+    assert deliver_reports(shared) == ["AFTER", "BEFORE"]
+    shared.send_request("/v1/reports/release", method="POST")
+    assert deliver_reports(shared) == ["AFTER", "BEFORE", "COPIED"]
 
 
 def interrupt_move(moving, shared):

@@ -10,13 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
-from harness.cluster import get_server_names
 from harness.postgres import query_database, start_postgres
 from mock_pacs import SUCCESS, create_scan
 from spool_operations import (
     SKIPPED,
     deliver_reports,
-    discard_witnesses,
     end_restore,
     is_ready,
     list_hold_causes,
@@ -26,6 +24,7 @@ from spool_operations import (
     send_scan,
     set_database_url,
     store_scan,
+    wait_for_tombstone_copy,
 )
 from test_gateway_resends import change_scan, take_snapshot
 from test_spool_disk import (
@@ -52,15 +51,6 @@ def restore_spool(gateway, backup_directory):
     gateway.cluster.restart_node("gateway0")
 
 
-def move_without_witnesses(gateway):
-    """Leaves their check to the gateway's next start."""
-    gateway.cluster.send_signal(get_server_names(0), signal.SIGSTOP)
-    try:
-        assert "not all servers have answered" in run_spool_command(gateway, "move").stderr
-    finally:
-        gateway.cluster.send_signal(get_server_names(0), signal.SIGCONT)
-
-
 def test_restored_spool_allows_for_the_deliveries_and_corrections_after_its_backup(gateway):
     names = ["REVERTED", "WRONG", "ERASED", "TWICE"]
     reverted, wrong, erased, twice = (create_scan(index, PatientID=name) for index, name in enumerate(names))
@@ -79,13 +69,15 @@ def test_restored_spool_allows_for_the_deliveries_and_corrections_after_its_back
     assert erasure["requests"][0]["report"]["may_be_in_pacs"]
     last_version = change_scan(twice, PatientID="LAST", PixelData=create_scan(9).PixelData)
     gateway.store_scans([reverted, change_scan(wrong, PatientID="RIGHT"), last_version])
-    assert end_restore(gateway) == 3
+    end_restore(gateway)
     deliver_reports(gateway)
     assert [report.PatientID for report in gateway.pacs.find_reports(reverted)] == ["REVERTED", "MISTAKE", "REVERTED"]
     first_report, second_report = gateway.pacs.find_reports(wrong)
     predecessor = second_report.PredecessorDocumentsSequence[0].ReferencedSeriesSequence[0].ReferencedSOPSequence[0]
     assert predecessor.ReferencedSOPInstanceUID == first_report.SOPInstanceUID
-    assert list_hold_causes(gateway) == ["possible_correction"]
+    gateway.send_request("/v1/reports/release", method="POST")
+    deliver_reports(gateway, deferred_count=1)
+    assert [report.PatientID for report in gateway.pacs.find_reports(twice)] == ["TWICE", "LAST"]
 
 
 def test_documented_steps_send_no_corrected_erased_or_cancelled_report(gateway):
@@ -119,7 +111,7 @@ def test_documented_steps_keep_a_scan_that_followed_the_repeated_command(gateway
     assert [len(gateway.pacs.find_reports(scan)) for scan in (first_scan, later_scan)] == [0, 1]
 
 
-@pytest.mark.parametrize("evidence", ["command", "witness", "age", "move"])
+@pytest.mark.parametrize("evidence", ["command", "copy", "move"])
 def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, evidence):
     history = [create_scan(index, PatientID=name) for index, name in enumerate(["WRONG", "ERASED", "KEPT"] * 2)]
     history += [change_scan(scan, PatientID="RIGHT") for scan in history[::3]]
@@ -131,45 +123,37 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     stop_gateway(gateway)
     shutil.rmtree(gateway.data_directory)
     shutil.copytree(backup_directory, gateway.data_directory)
-    if evidence == "age":
-        gateway.config_file.write_text("max_spool_downtime_s = 1\n" + gateway.config_file.read_text())
-        discard_witnesses(gateway)
-        time.sleep(1)
-    elif evidence != "witness":
+    if evidence != "copy":
         run_spool_command(gateway, "mark-restored")
     if evidence == "move":
         set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
         run_spool_command(gateway, "move")
     gateway.cluster.restart_node("gateway0")
 
-    for scans in (history[:6], history[6:]):
+    gateway.pacs.index.receives_sent_images = False  # The sender replays its history only to the gateway.
+    for scans, deferred_count, patient_ids in [(history[:6], 2, ["KEPT"]), (history[6:], 0, ["KEPT", "RIGHT"])]:
         expected_statuses = [SKIPPED if scan.PatientID == "ERASED" else SUCCESS for scan in scans]
         assert [send_scan(gateway, scan) for scan in scans] == expected_statuses
-        assert deliver_reports(gateway) == []
+        assert deliver_reports(gateway, deferred_count) == patient_ids
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
-    gateway.store_scans([history[2]])  # Its first resend may have preceded the witness.
-    assert list_hold_causes(gateway) == [*["possible_replay"] * 4, "restored_spool"]
     assert gateway.send_request("/v1/reports/release?cause=lost_outcome", method="POST").status == 400
-    assert end_restore(gateway) == 4
-    gateway.store_scans([create_scan(10, PatientID="LIVE")])
-    assert deliver_reports(gateway) == ["KEPT", "LIVE", "RIGHT"]
+    end_restore(gateway)
     assert list_hold_causes(gateway) == ["restored_spool"]
 
 
 @pytest.mark.parametrize("command", [None, "recover", "move", "rename"])
-def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_path, request, command):
+def test_recent_copy_of_a_running_spool_sends_no_replayed_report(gateway, tmp_path, request, command):
     gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
     time.sleep(0.5)
     backup_directory = shutil.copytree(gateway.data_directory, tmp_path / "backup")
     gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
     gateway.store_scans([wrong := create_scan(PatientID="WRONG"), change_scan(wrong, PatientID="RIGHT")])
-    time.sleep(2)  # For a witness.
     stop_gateway(gateway)
     shutil.rmtree(gateway.data_directory)
     backup_directory.rename(gateway.data_directory)
     if command == "move":
         set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
-        move_without_witnesses(gateway)
+        run_spool_command(gateway, "move")
     elif command == "rename":  # To another certificate of gateway0's hospital.
         gateway.config_file.write_text(gateway.config_file.read_text().replace("gateway0", "hospital0"))
     elif command:
@@ -177,12 +161,7 @@ def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_pat
     gateway.cluster.restart_node("gateway0")
     gateway.pacs.index.receives_sent_images = False  # The sender replays its history only to the gateway.
     gateway.store_scans([wrong])
-    if command != "rename":  # Under another name, the copy equals a clone.
-        assert deliver_reports(gateway) == []
-        assert list_hold_causes(gateway) == ["possible_replay"]
-        assert end_restore(gateway) == 1
-    gateway.pacs.select_status = lambda _: SUCCESS
-    assert "another Patient ID" in gateway.wait_for_deferral(wrong)
+    assert deliver_reports(gateway, deferred_count=1) == []
 
 
 def test_copy_that_lacks_no_commit_holds_no_new_report(gateway):
@@ -202,7 +181,7 @@ def set_access_log_file(gateway, path):
     gateway.cluster.restart_node("gateway0")
 
 
-@pytest.mark.parametrize("evidence", ["command", "witness", "move"])
+@pytest.mark.parametrize("evidence", ["command", "none", "move"])
 def test_restored_spool_repeats_the_erasures_cancellations_and_drops(gateway, request, evidence):
     gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT", "DROPPED"))
     store_scan(gateway, create_scan(PatientID="ERASED", ViewPosition="LL"))
@@ -216,13 +195,13 @@ def test_restored_spool_repeats_the_erasures_cancellations_and_drops(gateway, re
     gateway.send_request(f"/v1/reports/{dropped_id}/drop", method="POST")
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
-    if evidence != "witness":
+    if evidence != "none":
         run_spool_command(gateway, "mark-restored")
     if evidence == "move":
         set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
         run_spool_command(gateway, "move")
     gateway.cluster.restart_node("gateway0")
-    wait_until(lambda: gateway.send_request("/v1/reports/release", method="POST").json["report_count"])
+    gateway.send_request("/v1/reports/release", method="POST")
     assert deliver_reports(gateway) == ["KEPT"]
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
 
@@ -286,7 +265,7 @@ def test_tombstone_that_arrives_late_is_final_and_a_further_resend_gets_its_repo
     stop_gateway(gateway)
     other_file.rename(gateway.tombstone_file)
     gateway.cluster.restart_node("gateway0")
-    assert end_restore(gateway) == 0
+    end_restore(gateway)
     assert gateway.send_request(f"/v1/requests/{upload_id}").status == 404
     assert [send_scan(gateway, scan) for scan in (erased, cancelled)] == [SKIPPED, SUCCESS]
     assert deliver_reports(gateway) == ["CANCELLED"]
@@ -323,20 +302,17 @@ def test_restored_spool_repeats_an_erasure_that_needed_two_commands(gateway, rep
 
 
 @pytest.mark.parametrize("command", ["recover", "move"])
-def test_witness_recognises_a_snapshot_from_before_a_command(gateway, request, command):
+def test_snapshot_from_before_a_command_sends_no_corrected_report(gateway, request, command):
     gateway.store_scans([scan := create_scan(PatientID="WRONG")])
-    for _ in range(40):  # More commits than a recovery and its start have.
-        submit_scan(gateway)
     gateway.cluster.kill_node("gateway0")
     gateway.cluster.database_url, sqlite_text = None, gateway.config_file.read_text()
     restore_snapshot = take_snapshot(gateway)
     gateway.cluster.restart_node("gateway0")
-    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    gateway.store_scans([change_scan(scan, PixelData=create_scan(1).PixelData)])  # The PACS confirms both.
+    wait_for_tombstone_copy(gateway)
     gateway.cluster.kill_node("gateway0")
     if command == "move":
         set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
-    else:
-        discard_witnesses(gateway)
     run_spool_command(gateway, command)
     gateway.cluster.restart_node("gateway0")
     gateway.wait_for_result(submit_scan(gateway))
@@ -350,7 +326,9 @@ def test_witness_recognises_a_snapshot_from_before_a_command(gateway, request, c
 @pytest.mark.parametrize(
     ("commands", "later_commands"), [(["mark-restored"], []), (["move"], []), (["recover", "move"], []), ([], ["move"])]
 )
-def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway, request, commands, later_commands):
+def test_snapshot_that_directly_precedes_a_command_sends_no_corrected_report(
+    gateway, request, commands, later_commands
+):
     def start_after_commands(names):
         for name in names:
             if name == "move":
@@ -363,7 +341,8 @@ def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway,
     gateway.cluster.database_url, sqlite_text = None, gateway.config_file.read_text()
     restore_snapshot = take_snapshot(gateway)
     start_after_commands(commands)
-    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    gateway.store_scans([change_scan(scan, PixelData=create_scan(1).PixelData)])  # The PACS confirms both.
+    wait_for_tombstone_copy(gateway)
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     gateway.config_file.write_text(sqlite_text)
@@ -372,9 +351,7 @@ def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway,
 
 
 @pytest.mark.parametrize("is_within_restore", [False, True])
-def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(
-    gateway, replicated_postgres, is_within_restore
-):
+def test_moved_snapshot_of_a_running_gateway_sends_no_corrected_report(gateway, replicated_postgres, is_within_restore):
     if is_within_restore:
         stop_gateway(gateway)
         run_spool_command(gateway, "mark-restored")
@@ -385,17 +362,15 @@ def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(
     gateway.cluster.database_url = None
     restore_snapshot = take_snapshot(gateway)
     gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
-    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
-    gateway.cluster.kill_node("gateway0")
-    gateway.cluster.restart_node("gateway0")  # Sends a witness at once.
-    gateway.wait_for_result(submit_scan(gateway))
+    gateway.store_scans([change_scan(scan, PixelData=create_scan(1).PixelData)])  # The PACS confirms both.
+    wait_for_tombstone_copy(gateway)
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     set_database_url(gateway, replicated_postgres.create_database())
-    move_without_witnesses(gateway)
+    run_spool_command(gateway, "move")
     gateway.cluster.restart_node("gateway0")
     assert "WRONG" not in deliver_reports(gateway)
-    wait_until(lambda: list_hold_causes(gateway) == ["restored_spool"])
+    wait_until(lambda: list_hold_causes(gateway) == ["possible_correction"])
     end_restore(gateway)
     assert "WRONG" not in deliver_reports(gateway)
 
@@ -459,7 +434,6 @@ def test_dump_of_a_restored_dump_is_recognised_on_a_new_server(gateway):
             shutil.rmtree(gateway.data_directory, ignore_errors=True)
             gateway.config_file.write_text(sqlite_text)
             set_database_url(gateway, url)
-            discard_witnesses(gateway)
             gateway.cluster.restart_node("gateway0")
             assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": server_index}
             gateway.store_scans([create_scan()])

@@ -25,6 +25,7 @@ from spool_operations import (
     read_start_error,
     refuse_all_reports,
     run_spool_command,
+    wait_for_deferrals,
 )
 from test_spool_format3 import assert_only_stored_results_are_unchecked
 
@@ -113,9 +114,9 @@ def test_spool_of_format_1_keeps_everything(run_twinfer, start_cluster, request,
         gateway.store_scans([create_old_scan(2, "CORRECT"), create_old_scan(3)])
         wait_until(lambda: any(report.PatientID == "CORRECT" for report in gateway.pacs.offered_reports))
         gateway.pacs.select_status = lambda _: SUCCESS
-        wait_until(
-            lambda: len(gateway.pacs.stored_reports) >= 3 and gateway.get_metric("undelivered_result_count") == 0
-        )
+        (request_id,) = wait_for_deferrals(gateway, 1)  # Format 1 has no input to compare the correction with.
+        gateway.send_request(f"/v1/reports/{request_id}/drop", method="POST")
+        wait_until(lambda: len(gateway.pacs.stored_reports) >= 3)
         assert sorted(report.PatientID for report in gateway.pacs.stored_reports) == [
             "CORRECT",
             "PENDING",
@@ -138,16 +139,19 @@ def stopped_gateway(run_twinfer, start_cluster, tmp_path):
         yield gateway
 
 
-@pytest.mark.parametrize("evidence", ["downtime", "watermark"])
-def test_restored_spool_of_format_1_holds_its_reports(stopped_gateway, evidence):
-    if evidence == "watermark":
-        set_pending_acceptance_time_to_now(stopped_gateway)
-        (stopped_gateway.data_directory / "spool.watermark").write_text("1 1\n")
-    else:
-        update_old_requests(stopped_gateway, "acceptance_time_us = 1, end_time_us = sign(end_time_us)")
+def test_restored_spool_of_format_1_holds_its_reports(stopped_gateway):
+    set_pending_acceptance_time_to_now(stopped_gateway)
+    (stopped_gateway.data_directory / "spool.watermark").write_text("1 1\n")
     stopped_gateway.cluster.restart_node("gateway0")
     assert deliver_reports(stopped_gateway) == []
     assert list_hold_causes(stopped_gateway) == ["restored_spool"] * 3
+
+
+def test_old_spool_of_format_1_sends_only_the_reports_that_the_pacs_confirms(stopped_gateway):
+    update_old_requests(stopped_gateway, "acceptance_time_us = 1, end_time_us = sign(end_time_us)")
+    stopped_gateway.pacs.index.add_instances(create_old_scan(2, "CORRECT"))
+    stopped_gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(stopped_gateway, deferred_count=1) == ["PENDING", "UNDELIVERED"]
 
 
 def test_restored_spool_of_format_1_repeats_the_erasures_of_the_access_log(stopped_gateway, tmp_path):
@@ -156,7 +160,7 @@ def test_restored_spool_of_format_1_repeats_the_erasures_of_the_access_log(stopp
     update_old_requests(gateway, "acceptance_time_us = 1, end_time_us = sign(end_time_us)")
     backup_directory = shutil.copytree(gateway.data_directory, tmp_path / "backup")
     gateway.cluster.restart_node("gateway0")
-    request_id = gateway.send_request("/v1/reports/held").json["reports"][0]["request_id"]
+    request_id = gateway.send_request("/v1/reports").json["reports"][0]["request_id"]
     gateway.run_requests_command("erase", "--request-id", request_id)
     gateway.cluster.kill_node("gateway0")
     shutil.rmtree(gateway.data_directory)
@@ -173,8 +177,7 @@ def test_other_input_under_a_converted_instance_neither_erases_nor_delivers_its_
     gateway.store_scans(
         create_scan(9, PatientID="OTHER", SOPInstanceUID=create_old_scan(index).SOPInstanceUID) for index in (1, 3)
     )
-    assert deliver_reports(gateway) == ["INCORRECT", "OTHER"]
-    assert list_hold_causes(gateway) == ["possible_correction"] * 2
+    assert deliver_reports(gateway, deferred_count=2) == ["INCORRECT", "OTHER"]
 
 
 def test_conversion_holds_a_report_that_a_later_request_may_correct(stopped_gateway):
@@ -197,8 +200,9 @@ def test_correction_and_erasure_name_a_report_that_format_1_has_delivered(stoppe
     correction.PixelData = create_scan(9).PixelData
     gateway.cluster.restart_node("gateway0")
     gateway.store_scans([correction])
-    assert deliver_reports(gateway) == ["DELIVERED"]
-    assert len(gateway.pacs.stored_reports[0].get("PredecessorDocumentsSequence", [])) == 1
+    assert "DELIVERED" in deliver_reports(gateway)
+    (report,) = gateway.pacs.find_reports(correction)
+    assert len(report.get("PredecessorDocumentsSequence", [])) == 1
     erasure = json.loads(gateway.run_requests_command("erase", "--patient-id", "DELIVERED", "--json").stdout)
     assert [request["report"]["may_be_in_pacs"] for request in erasure["requests"]] == [True, True]
 

@@ -15,9 +15,9 @@ from conftest import REPOSITORY, reserve_address, wait_until
 from harness.cluster import Cluster, get_server_names
 from harness.dicom_files import create_image_dataset
 from harness.programs import Program
-from mock_pacs import ReportingGateway
+from mock_pacs import ReportingGateway, start_reporting_gateway
 from spot_model import FINDING_FLAGS, compile_spot_model
-from test_gateway_corrections import list_reports, run_command
+from test_gateway_corrections import run_command
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/pending_inputs"
 SCAN_COUNT = 12
@@ -53,23 +53,21 @@ def restart_with_spool(gateway, *spool_files):
     wait_until(lambda: gateway.send_request("/v2/models/chest/ready").status == 200, 60)
 
 
-def list_corrected_request_ids(gateway):
-    reports = list_reports(gateway, "/held")
-    return sorted(report["request_id"] for report in reports if report["cause"] == "possible_correction")
-
-
-def test_correction_with_new_uids_and_another_window_holds_the_report_of_a_cropped_input(twinfer_binary, tmp_path):
+def test_pending_requests_of_0_2_0_stay_beside_their_corrections_with_new_uids(run_twinfer, start_cluster, tmp_path):
     model = Path(shutil.copy(DATA_DIRECTORY / "chest.twm", tmp_path))
-    with start_gateway_without_pacs(Program(twinfer_binary), tmp_path, model) as gateway:
+    settings = ["dicom.reports.overlays=false"]
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model) as gateway:
         restart_with_spool(gateway, DATA_DIRECTORY / "spool.sqlite")
-        gateway.store_scans([create_textured_scan(index) for index in range(20, 40)])
-        assert list_corrected_request_ids(gateway) == []
         gateway.store_scans(
             create_textured_scan(index, PatientID=f"RIGHT{index}", StudyTime=f"18{index:02}17", WindowWidth=260)
             for index in range(SCAN_COUNT)
         )
+        assert gateway.send_request("/v1/reports/release", b"").json == {"report_count": SCAN_COUNT}
+        wait_until(lambda: len(gateway.pacs.stored_reports) >= SCAN_COUNT, 120)
+        assert {report.PatientID[:5] for report in gateway.pacs.stored_reports} == {"RIGHT"}
+        # No server has the stored requests' version. test_former_requests.py shows the deferral of such a report.
         requests = [run_command(gateway, "find", patient_id=f"P{index}")[0] for index in range(SCAN_COUNT)]
-        assert list_corrected_request_ids(gateway) == sorted(request["request_id"] for request in requests)
+        assert [request["report"]["status"] for request in requests] == ["waiting"] * SCAN_COUNT
 
 
 def write_data(program, directory):

@@ -1,11 +1,8 @@
 #include "cli/command.h"
-#include "cli/hospital_runtime.h"
 #include "gateway/config.h"
-#include "gateway/evaluation/pair_update_cache.h"
-#include "gateway/evaluation/record_storage.h"
 #include "gateway/recovery/spool_recovery.h"
-#include "gateway/rendering/report.h"
-#include "gateway/restore_witness.h"
+#include "gateway/recovery/spool_transfer.h"
+#include "gateway/rendering/instance_header.h"
 
 namespace twinfer::cli {
 namespace {
@@ -15,41 +12,15 @@ void print_summary(std::string_view verb, const gateway::TransferSummary& summar
              summary.pending_count, summary.report_count);
 }
 
-Result<bool> query_witnesses(const gateway::GatewayConfig& config, gateway::Spool& spool) {
-  HospitalRuntime runtime(config.node.cluster, /*io_thread_count=*/1);
-  TWINFER_RETURN_IF_ERROR(gateway::restore_pair_update(spool, runtime));
-  gateway::PairUpdateCache::apply_cached_update(runtime);
-  TWINFER_ASSIGN_OR_RETURN(client::Client* const client, runtime.add_client(config.node.credentials, config.client));
-  client->follow_pair_updates(runtime, config.node.identity.name);
-  const std::optional<bool> is_restored = gateway::check_witnesses(runtime.get_loop(), *client, spool);
-  if (!is_restored.has_value()) {
-    fmt::print(stderr, "warning: not all servers have answered, so a restored snapshot may not be recognised\n");
-  }
-  return is_restored.value_or(false);
-}
-
-// The database's gateways deliver the moved reports at once, so the check cannot wait for this gateway's start.
-// The write follows the disconnection, so that no server can time it.
-Status detect_restore(const gateway::GatewayConfig& config, gateway::Spool& spool) {
-  TWINFER_ASSIGN_OR_RETURN(const bool is_restored, query_witnesses(config, spool));
-  return is_restored ? spool.get_database().declare_restored_before_opening(gateway::kWitnessEvidence) : Status();
-}
-
 Status move_spool(const gateway::GatewayConfig& config) {
-  const auto check_source = [&](gateway::Spool& source) { return detect_restore(config, source); };
   TWINFER_ASSIGN_OR_RETURN(const gateway::TransferSummary summary,
-                           gateway::move_spool_to_database(config.spool, config.service.access_log_file, check_source));
+                           gateway::move_spool_to_database(config.spool, config.service.access_log_file));
   print_summary("moved", summary);
   fmt::print("the old spool is now {}.moved; delete it once the gateway runs\n",
              (config.spool.data_directory / gateway::kSpoolFileName).string());
   if (summary.conflict_count > 0) {
     fmt::print("the database has another version of {} images, so their undelivered reports are held\n",
                summary.conflict_count);
-  }
-  if (summary.holds_new_reports) {
-    fmt::print(
-        "the spool counts as restored, so all gateways of the database hold their new reports until "
-        "POST /v1/reports/release?cause=possible_replay\n");
   }
   if (summary.damaged_count > 0) {
     return make_error(ErrorCode::kDataLoss, "{} damaged requests could not be moved", summary.damaged_count);
@@ -90,10 +61,7 @@ Result<size_t> declare_restore(gateway::SpoolOptions options, bool keeps_move) {
   options.must_exist = true;
   TWINFER_ASSIGN_OR_RETURN(const auto spool, gateway::Spool::open_spool(options));
   constexpr std::string_view kEvidence = "`twinfer spool mark-restored` has declared it";
-  gateway::SpoolDatabase& database = spool->get_database();
-  TWINFER_RETURN_IF_ERROR(keeps_move && database.get_initial_state().move_id() != 0
-                              ? database.declare_restored_before_opening(kEvidence)
-                              : database.declare_restored(kEvidence));
+  TWINFER_RETURN_IF_ERROR(spool->get_database().declare_restored(kEvidence, /*abandons_move=*/!keeps_move));
   TWINFER_ASSIGN_OR_RETURN(const gateway::SpoolUsage usage, spool->run_maintenance());
   return usage.held_count;
 }

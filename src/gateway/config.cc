@@ -77,6 +77,7 @@ void read_spool_keys(config::TableReader& table, SpoolOptions& spool) {
     table.get_value_or_report("spool_key_file", SpoolKey::load_file(spool.key_file));
   }
   table.read_mebibytes("spool_limit_mib", spool.limit_bytes);
+  table.read_mebibytes("result_limit_mib", spool.result_limit_bytes);
   double retention_hours = to_seconds(spool.retention) / 3600;
   table.read_number("result_retention_hours", retention_hours, 1e-4, 24 * 366);
   spool.retention = from_seconds(retention_hours * 3600);

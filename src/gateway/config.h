@@ -5,7 +5,7 @@
 #include "config/node_config.h"
 #include "gateway/dicom/config.h"
 #include "gateway/http/server.h"
-#include "gateway/spooling_service.h"
+#include "gateway/intake/request_service.h"
 
 namespace twinfer::gateway {
 

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/http/routes.h"
+#include "gateway/http/stow.h"
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/recovery/spool_transfer.h"
+#include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -12,6 +14,11 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 // Well within a lease. Also bounds the time for which an ended request's input stays in SQLite's write-ahead log.
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+
+IntakeOptions create_intake_options(const DicomConfig& dicom) {
+  const auto& destination = dicom.report_destination;
+  return {dicom.model_names, destination ? std::optional(destination->overlay_policy) : std::nullopt};
+}
 
 }  // namespace
 
@@ -46,11 +53,9 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   TWINFER_RETURN_IF_ERROR(gateway->canary_service_.start_synchronization());
   TWINFER_RETURN_IF_ERROR(gateway->decoders_.start_processes());
   gateway->spool_usage_ = usage;
-  gateway->restore_witness_.start_exchange();
   gateway->run_periodic_checks();
   gateway->maintain_spool_periodically();
-  TWINFER_RETURN_IF_ERROR(gateway->start_interfaces());
-  TWINFER_RETURN_IF_ERROR(clear_origin(*gateway->spool_));
+  TWINFER_RETURN_IF_ERROR(gateway->start_interfaces(metrics));
   return gateway;
 }
 
@@ -63,7 +68,6 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       cluster_owner_(cluster_owner),
       spool_(std::move(spool)),
       client_(std::move(client)),
-      restore_witness_(loop, disk_executor, *client_, spool_),
       pair_update_cache_(cluster_owner),
       record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),
       canary_service_(loop, disk_executor, *client_, spool_, metrics, config.canary_fraction,
@@ -71,7 +75,8 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
-      dicom_service_(config_.dicom, service_, *spool_, decoders_, metrics),
+      dicom_intake_(create_intake_options(config.dicom), service_, metrics),
+      delivery_service_(config_.dicom, *spool_, service_.get_access_log(), metrics),
       http_server_(
           config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log(),
           [this] { return service_.create_receipt(); }) {}
@@ -83,10 +88,21 @@ Gateway::~Gateway() {
   }
 }
 
-Status Gateway::start_interfaces() {
+Status Gateway::start_dicom_threads(prometheus::Registry& metrics) {
+  TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
+  if (const Status status = check_dicom_keys(config_.dicom); !status.is_ok()) {
+    spdlog::error("the DICOM listener stays closed, and reports stay in the spool: {}", status.get_error().message);
+    return {};
+  }
+  TWINFER_RETURN_IF_ERROR(delivery_service_.start_threads());
+  const std::optional<config::Address>& address = config_.dicom.listen_address;
+  return address ? dicom_listener_.emplace(config_.dicom, dicom_intake_, metrics).start_listening(*address) : Status();
+}
+
+Status Gateway::start_interfaces(prometheus::Registry& metrics) {
   const RouteContext context = {service_,
                                 *spool_,
-                                dicom_service_,
+                                delivery_service_,
                                 telemetry_,
                                 config_.node.identity.name,
                                 config_.default_model,
@@ -98,7 +114,8 @@ Status Gateway::start_interfaces() {
   add_recheck_routes(http_server_, context);
   add_canary_routes(http_server_, context);
   add_status_routes(http_server_, context);
-  TWINFER_RETURN_IF_ERROR(dicom_service_.start_interfaces(http_server_));
+  add_stow_routes(http_server_, dicom_intake_);
+  TWINFER_RETURN_IF_ERROR(start_dicom_threads(metrics));
   return http_server_.start_listening();
 }
 
@@ -129,7 +146,8 @@ void Gateway::publish_state() {
   const client::PairPool& pool = client_->get_pair_pool();
   GatewayState state = {.readiness = check_readiness(), .fleet_size = pool.get_fleet_size(), .spool = spool_usage_};
   state.listed_pair_ids = pool.list_pair_ids();
-  state.spool_limit_bytes = spool_->get_limit_bytes();
+  state.spool_limit_bytes = config_.spool.limit_bytes;
+  state.result_limit_bytes = config_.spool.result_limit_bytes;
   state.is_spool_healthy = spool_->get_database().get_health().is_ok();
   state.is_spool_damaged = spool_->get_database().is_damaged();
   state.lacks_standby = spool_->is_shared() && !spool_usage_.is_replicated;

@@ -3,10 +3,10 @@
 
 #include "gateway/delivery/delivery_service.h"
 #include "gateway/deployment_checks.h"
+#include "gateway/dicom/listener.h"
 #include "gateway/evaluation/canary_service.h"
 #include "gateway/evaluation/pair_update_cache.h"
 #include "gateway/evaluation/record_storage.h"
-#include "gateway/restore_witness.h"
 
 namespace twinfer::gateway {
 
@@ -36,7 +36,8 @@ class Gateway {
   Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor, prometheus::Registry& metrics,
           config::ClusterOwner& cluster_owner, std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client);
 
-  Status start_interfaces();
+  Status start_interfaces(prometheus::Registry& metrics);
+  Status start_dicom_threads(prometheus::Registry& metrics);
   Status check_pair_readiness(const client::PairChannel& channel) const;
   void run_periodic_checks();
   void maintain_spool_periodically();
@@ -47,15 +48,16 @@ class Gateway {
   config::ClusterOwner& cluster_owner_;
   const std::shared_ptr<Spool> spool_;
   const std::unique_ptr<client::Client> client_;
-  RestoreWitness restore_witness_;
   PairUpdateCache pair_update_cache_;
   RecordStorage record_storage_;
   CanaryService canary_service_;
   Telemetry telemetry_;
   imaging::DecoderPool decoders_;
-  SpoolingService service_;
+  RequestService service_;
   // The interfaces' threads use the members above, so the interfaces are destroyed first.
-  DicomService dicom_service_;
+  DicomIntake dicom_intake_;
+  DeliveryService delivery_service_;
+  std::optional<DicomListener> dicom_listener_;
   HttpServer http_server_;
 
   SpoolUsage spool_usage_;

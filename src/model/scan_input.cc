@@ -55,14 +55,20 @@ Status check_tensor_contrast(const ring::Shape& shape, std::span<const float> pi
 
 Result<RingArray> prepare_scan(imaging::DecoderPool& decoders, const Manifest& manifest, std::string_view file_contents,
                                const imaging::SiteFilter& filter, imaging::Preview* preview) {
+  imaging::FileDecoder file(decoders, file_contents);
+  return prepare_scan(file, manifest, filter, preview);
+}
+
+Result<RingArray> prepare_scan(imaging::FileDecoder& file, const Manifest& manifest, const imaging::SiteFilter& filter,
+                               imaging::Preview* preview) {
   TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(manifest));
-  if (imaging::is_dicom(file_contents)) {
-    TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, decoders.read_dicom_attributes(file_contents));
+  if (imaging::is_dicom(file.get_contents())) {
+    TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, file.read_dicom_attributes());
     TWINFER_RETURN_IF_ERROR(imaging::check_attributes(attributes, manifest.eligibility, filter));
   }
-  TWINFER_ASSIGN_OR_RETURN(const imaging::PixelTensor pixels,
-                           decoders.preprocess_image(file_contents, manifest.preprocessing,
-                                                     !manifest.eligibility.accepts_every_image(), preview));
+  TWINFER_ASSIGN_OR_RETURN(
+      const imaging::PixelTensor pixels,
+      file.preprocess_image(manifest.preprocessing, !manifest.eligibility.accepts_every_image(), preview));
   TWINFER_RETURN_IF_ERROR(check_normalized_range(manifest.input.normalization, pixels));
   return quantize_pixels(manifest, pixels);
 }

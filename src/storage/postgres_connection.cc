@@ -7,6 +7,7 @@
 #include <libpq-fe.h>
 #include <poll.h>
 
+#include <atomic>
 #include <map>
 #include <thread>
 
@@ -66,6 +67,8 @@ constexpr const char* kReplayTimeQuery =
 constexpr const char* kStartTimeQuery =
     "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) * 1000000 AS BIGINT)";
 constexpr const char* kTimeQuery = "SELECT CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)";
+// A commit waits for the standby only if its transaction has written to the log. This writes no row.
+constexpr const char* kLogWriteStatement = "SELECT pg_logical_emit_message(true, 'twinfer', '')";
 constexpr const char* kWriteQuery = "SELECT 1 WHERE pg_current_xact_id_if_assigned() IS NOT NULL";
 
 std::string normalize_message(std::string message) {
@@ -139,16 +142,22 @@ SqlRows copy_rows(const PGresult* result) {
 
 class PostgresConnection final : public SqlConnection {
  public:
-  explicit PostgresConnection(std::vector<Settings> hosts, bool selects_standby = false)
-      : hosts_(std::move(hosts)), selects_standby_(selects_standby) {}
+  using HostIndex = std::shared_ptr<std::atomic<size_t>>;
+
+  explicit PostgresConnection(std::vector<Settings> hosts, bool selects_standby = false,
+                              HostIndex first_host_index = std::make_shared<std::atomic<size_t>>(0))
+      : hosts_(std::move(hosts)), selects_standby_(selects_standby), first_host_index_(std::move(first_host_index)) {}
 
   bool is_shared() const override { return true; }
   size_t get_server_count() const override { return hosts_.size(); }
 
-  Status run_transaction(const Body& body) override {
+  std::unique_ptr<SqlConnection> create_sibling() const override {
+    return std::make_unique<PostgresConnection>(hosts_, selects_standby_, first_host_index_);
+  }
+
+  Status run_transaction(const TransactionOptions& options, const Body& body) override {
     TWINFER_RETURN_IF_ERROR(ensure_connection());
-    execute_statement("BEGIN ISOLATION LEVEL READ COMMITTED");
-    execute_statement("SELECT pg_advisory_xact_lock(?1)", {kLockKey});
+    begin_transaction(options);
     server_state_.clear();
     send_statement(kTimeQuery, {}, &server_state_);
     SqlRows client_before;
@@ -158,7 +167,7 @@ class PostgresConnection final : public SqlConnection {
     }
     body();
     SqlRows writes;
-    send_statement(kWriteQuery, {}, &writes);
+    send_statement(options.mode == TransactionMode::kExclusive ? kWriteQuery : kLogWriteStatement, {}, &writes);
     execute_statement("COMMIT");
     send_statement(kSoleClientQuery, {}, &client_after);
     for (const SqlRow& replication : query_rows(kReplicationQuery)) {
@@ -243,6 +252,21 @@ class PostgresConnection final : public SqlConnection {
   bool is_replicated() override { return is_replicated_; }
 
  private:
+  // The keys are in ascending order, so that no two transactions wait for each other.
+  void begin_transaction(const TransactionOptions& options) {
+    if (options.mode == TransactionMode::kSnapshot) {
+      execute_statement("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      return;
+    }
+    execute_statement("BEGIN ISOLATION LEVEL READ COMMITTED");
+    execute_statement(options.mode == TransactionMode::kExclusive ? "SELECT pg_advisory_xact_lock(?1)"
+                                                                  : "SELECT pg_advisory_xact_lock_shared(?1)",
+                      {kLockKey});
+    for (const uint32_t key : options.lock_keys) {
+      execute_statement("SELECT pg_advisory_xact_lock(?1)", {uint64_t{kLockKey} << 32 | key});
+    }
+  }
+
   uint64_t read_table_oid(std::string_view name) {
     const SqlRows rows = query_rows("SELECT CAST(to_regclass(convert_from(?1, 'UTF8')) AS OID)", {name});
     return rows.empty() ? 0 : rows[0][0].integer;
@@ -331,7 +355,9 @@ class PostgresConnection final : public SqlConnection {
     standby_process_id_ = 0;
     is_history_verified_ = false;
     verified_start_time_us_ = 0;
+    size_t failed_index = host_index_;  // Several siblings that fail on one host advance the index once.
     host_index_ = (host_index_ + 1) % hosts_.size();
+    first_host_index_->compare_exchange_strong(failed_index, host_index_);
   }
 
   Status ensure_connection() {
@@ -340,6 +366,7 @@ class PostgresConnection final : public SqlConnection {
       return {};
     }
     std::string causes;
+    host_index_ = *first_host_index_;
     for (size_t attempt = 0; attempt < hosts_.size(); ++attempt) {
       Settings settings = hosts_[host_index_];
       settings["target_session_attrs"] = selects_standby_ ? "standby" : "read-write";
@@ -435,6 +462,7 @@ class PostgresConnection final : public SqlConnection {
 
   const std::vector<Settings> hosts_;
   const bool selects_standby_;
+  const HostIndex first_host_index_;  // Of the host that a new connection tries first.
   size_t host_index_ = 0;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
   std::map<std::string, std::string> statement_names_;  // By SQL text.

@@ -7,7 +7,9 @@
 #include <chrono>
 #include <functional>
 #include <initializer_list>
+#include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -44,6 +46,18 @@ using SqlParameters = std::initializer_list<SqlParameter>;
 using SqlRow = std::vector<SqlValue>;
 using SqlRows = std::vector<SqlRow>;
 
+// Only a shared database distinguishes these.
+enum class TransactionMode : uint8_t {
+  kExclusive,   // Excludes all other transactions except snapshots, also across processes.
+  kConcurrent,  // Excludes the concurrent transactions with a common lock key. Each statement sees all earlier commits.
+  kSnapshot     // Takes no lock, sees one state, and writes nothing.
+};
+
+struct TransactionOptions {
+  TransactionMode mode = TransactionMode::kExclusive;
+  std::set<uint32_t> lock_keys;  // With kConcurrent.
+};
+
 // Not thread-safe. Statements run only inside the `body` of run_transaction() or run_read(). After an error, the
 // remaining statements of `body` do nothing and return no rows, and the call returns that error.
 class SqlConnection {
@@ -53,14 +67,18 @@ class SqlConnection {
   virtual ~SqlConnection() = default;
 
   // Whether other processes may use the database. A read can then see a commit that is not yet durable, so only a
-  // transaction that writes may report what it has read.
+  // transaction may report what it has read.
   virtual bool is_shared() const = 0;
   // After a failed transaction, the next one tries another of these servers first.
   virtual size_t get_server_count() const { return 1; }
 
-  // Transactions are serial, also across processes. Success means that this commit and every earlier one are durable.
-  // After an error, the transaction may have committed or not.
-  virtual Status run_transaction(const Body& body) = 0;
+  // Requires is_shared(). Another connection, which follows this one's choice of the server. Thread-safe.
+  virtual std::unique_ptr<SqlConnection> create_sibling() const { return nullptr; }
+
+  // Success means that this commit and every one that it has seen are durable. In the mode kExclusive, that needs a
+  // write. After an error, the transaction may have committed or not.
+  virtual Status run_transaction(const TransactionOptions& options, const Body& body) = 0;
+  Status run_transaction(const Body& body) { return run_transaction({}, body); }
   // Requires !is_shared(). Works on a full disk.
   virtual Status run_read(const Body& body) = 0;
 
@@ -83,7 +101,7 @@ class SqlConnection {
   virtual bool has_table(std::string_view name) = 0;
   // Changes when the database that holds the table `name` is restored from a copy of its files or from a dump.
   virtual std::string read_storage_identity(std::string_view name) = 0;
-  // The database's clock, read after the transaction has excluded all others.
+  // The database's clock, read after the transaction has got its locks.
   virtual std::chrono::microseconds read_unix_time() = 0;
   // Whether a standby is known to have the previous commit.
   virtual bool is_replicated() = 0;
@@ -92,8 +110,9 @@ class SqlConnection {
 
   // Outside a transaction. Removes deleted rows from the files, as far as the database allows.
   virtual Status erase_deleted_rows() { return {}; }
-  // Likewise for the copies of rows that the database has moved, which takes a pass over the whole file. One call does
-  // a short step from `position`, which starts at 0, and returns the next position, or 0 at the end.
+  // Likewise for the copies of rows that the database has moved, which takes a pass over the pages that were written
+  // since the last one. One call does a short step from `position`, which starts at 0, and returns the next position,
+  // or 0 at the end.
   virtual Result<uint64_t> erase_stale_copies(uint64_t /*position*/) { return 0; }
   // Outside a transaction. Fails if the disk is known to be unable to take a few MiB.
   virtual Status check_free_space() { return {}; }

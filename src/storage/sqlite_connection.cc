@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "storage/stale_cell_eraser.h"
 
 namespace twinfer::storage {
 namespace {
@@ -18,7 +19,7 @@ class SqliteConnection final : public SqlConnection {
 
   bool is_shared() const override { return false; }
 
-  Status run_transaction(const Body& body) override {
+  Status run_transaction(const TransactionOptions& /*options*/, const Body& body) override {
     return database_.run_transaction([&]() -> Status {
       TWINFER_RETURN_IF_ERROR(run_read(body));
       return database_.check_file_exists();
@@ -93,8 +94,8 @@ class SqliteConnection final : public SqlConnection {
     return read_pragma("freelist_count") * page_bytes + total_bytes - std::min(total_bytes, required_bytes);
   }
 
-  Status erase_deleted_rows() override { return database_.truncate_log(); }
-  Result<uint64_t> erase_stale_copies(uint64_t position) override { return database_.zero_unallocated_space(position); }
+  Status erase_deleted_rows() override { return eraser_.truncate_log(); }
+  Result<uint64_t> erase_stale_copies(uint64_t position) override { return eraser_.zero_pages(position); }
 
   // A write also detects a quota and a failing device, which the file system's count of free blocks does not.
   Status check_free_space() override {
@@ -113,6 +114,7 @@ class SqliteConnection final : public SqlConnection {
   }
 
   SqliteDatabase database_;
+  StaleCellEraser eraser_{database_};
   const std::filesystem::path path_;
   const UnixClock clock_;
   Status status_;

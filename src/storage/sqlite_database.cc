@@ -17,20 +17,6 @@ int bind_parameter(sqlite3_stmt* statement, int index, const SqliteDatabase::Par
   return sqlite3_bind_int64(statement, index, static_cast<int64_t>(std::get<uint64_t>(parameter)));
 }
 
-constexpr uint64_t kZeroingStepBytes = uint64_t{4} << 20;
-// Overflow and freelist pages start with a page number. Below this one, its first byte is no B-tree page's type.
-constexpr uint64_t kMaxZeroedPageCount = uint64_t{2} << 24;
-
-// Between the cell pointers and the cells. Empty unless `page` is a B-tree page other than the first.
-std::span<uint8_t> get_unallocated_space(std::span<uint8_t> page) {
-  const bool is_interior = page[0] == 2 || page[0] == 5;
-  const bool is_leaf = page[0] == 10 || page[0] == 13;
-  const size_t start = (is_interior ? 12 : 8) + 2 * (size_t{page[3]} << 8 | page[4]);
-  const size_t end = size_t{page[5]} << 8 | page[6];
-  return (is_interior || is_leaf) && start < end && end <= page.size() ? page.subspan(start, end - start)
-                                                                       : page.first(0);
-}
-
 }  // namespace
 
 Result<SqliteDatabase> SqliteDatabase::open_file(const std::filesystem::path& path, int flags) {
@@ -127,35 +113,6 @@ Status SqliteDatabase::truncate_or_rewrite_log() {
     code = code == SQLITE_OK ? file->pMethods->xSync(file, SQLITE_SYNC_NORMAL) : code;
     return code == SQLITE_OK ? Status() : Error{ErrorCode::kIoFailure, sqlite3_errstr(code)};
   });
-}
-
-// SQLite never reads these bytes, so the writes need no transaction.
-Result<uint64_t> SqliteDatabase::zero_unallocated_space(uint64_t offset) {
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t page_size, query_integer("PRAGMA page_size"));
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t page_count, query_integer("PRAGMA page_count"));
-  if (page_count >= kMaxZeroedPageCount) {
-    return make_error(ErrorCode::kUnavailable, "the file has {} pages, too many to zero their free space", page_count);
-  }
-  TWINFER_RETURN_IF_ERROR(truncate_log());
-  sqlite3_db_release_memory(connection_.get());  // A cached page would restore the bytes with its next write.
-  sqlite3_file* file = nullptr;
-  TWINFER_CHECK(sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, &file) == SQLITE_OK);
-  const uint64_t end = std::min(offset + kZeroingStepBytes, page_count * page_size);
-  std::vector<uint8_t> page(page_size);
-  int code = SQLITE_OK;
-  for (; offset < end && code == SQLITE_OK; offset += page_size) {
-    code = file->pMethods->xRead(file, page.data(), int(page_size), int64_t(offset));
-    const std::span<uint8_t> space = get_unallocated_space(page);
-    if (code == SQLITE_OK && std::ranges::count(space, 0) != std::ssize(space)) {
-      std::ranges::fill(space, 0);
-      code = file->pMethods->xWrite(file, page.data(), int(page_size), int64_t(offset));
-    }
-  }
-  code = code == SQLITE_OK ? file->pMethods->xSync(file, SQLITE_SYNC_NORMAL) : code;
-  if (code != SQLITE_OK) {
-    return Error{ErrorCode::kIoFailure, sqlite3_errstr(code)};
-  }
-  return end < page_count * page_size ? end : 0;
 }
 
 Status SqliteDatabase::check_pages(bool checks_indexes) {

@@ -64,10 +64,6 @@ class SqliteDatabase {
   Status truncate_log();
   // As truncate_log(), but does not wait: beside a reader, it writes and syncs the whole log again in place.
   Status truncate_or_rewrite_log();
-  // secure_delete leaves the old copy of a cell that a rebalancing has moved. This zeroes the unallocated space of the
-  // B-tree pages from `offset`, a multiple of 64 KiB, in a few MiB. Returns the next offset, or 0 at the file's end.
-  // Requires the only connection to the file, no transaction, and no auto_vacuum.
-  Result<uint64_t> zero_unallocated_space(uint64_t offset);
 
   // Reads the whole file. kDataLoss if the structure of a page is damaged.
   Status check_pages(bool checks_indexes = false);
@@ -77,6 +73,8 @@ class SqliteDatabase {
   Status check_file_exists();
 
  private:
+  friend class StaleCellEraser;
+
   SqliteDatabase() = default;
   Error get_last_error() const;
 

@@ -5,7 +5,7 @@ patient's report is delivered. The backup is restored, and the sender sends "eve
 corrections included", in its order. With --control, the sender sends only the image's last version.
 """
 
-from operations_support import copy_uids, create_scan, run_script
+from operations_support import PACS_INDEX, copy_uids, create_scan, run_script
 from operator_support import back_up_spool, restore_spool, start_hospital, wait_for_reports
 
 
@@ -22,6 +22,7 @@ def check_promise(directory, is_control):
 
         restore_spool(gateway, directory / "backup")
         cluster.restart_node("gateway0")
+        PACS_INDEX.receives_sent_images = False  # The sender replays its history only to the gateway.
         gateway.store_scans(history[1:] if is_control else history)
         assert gateway.send_request("/v1/reports/release", b"")[0] == 200
         wait_for_reports(gateway)

@@ -9,7 +9,7 @@
 
 #include <fstream>
 
-#include "gateway/http/response.h"
+#include "gateway/core/json.h"
 
 namespace twinfer::gateway {
 namespace {

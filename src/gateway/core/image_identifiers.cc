@@ -50,10 +50,6 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_series_instance_uid(normalize_identifier(text.series_instance_uid));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
   identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
-  if (!identifiers.is_anonymized()) {  // A copy under a pseudonym corrects nothing.
-    identifiers.set_study_time(text.study_time.empty() ? "" : normalize_identifier(text.study_date + text.study_time));
-    identifiers.set_acquisition_time(normalize_identifier(text.acquisition_time));
-  }
   identifiers.set_name_tag(compute_attribute_tag(text.patient_name));
   identifiers.set_birth_date_tag(compute_attribute_tag(text.patient_birth_date));
   identifiers.set_patient_digest("");

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "gateway/spool/resend_rule.h"
 #include "ring/bit_packing.h"
 
 namespace twinfer::gateway {
@@ -57,6 +56,11 @@ Result<RingArray> decode_input(const RequestRecord& record, Bytes encoded) {
   std::transform(offsets.begin(), offsets.begin() + input.size(), input.begin(),
                  [&](uint32_t offset) { return offset + layout.minimum; });
   return input;
+}
+
+std::string compute_short_digest(std::initializer_list<Bytes> parts) {
+  constexpr size_t kShortDigestBytes = 16;
+  return std::string(model::view_as_text(model::compute_digest(parts)).substr(0, kShortDigestBytes));
 }
 
 std::string compute_input_checksum(std::span<const uint32_t> input) {

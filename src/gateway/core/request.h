@@ -81,14 +81,6 @@ struct ResendIdentity {
   std::string attributes;
   // With `instance`: the rotation and mirroring that the attributes select.
   uint32_t rendering = 0;
-  bool is_anonymized = false;    // With `instance`.
-  std::string acquisition_time;  // With `instance`. May be empty.
-};
-
-// The requests whose reports a refused image has withdrawn or held.
-struct InvalidatedRequests {
-  std::vector<std::string> withdrawn_ids;
-  std::vector<std::string> held_ids;
 };
 
 // The spool's event count and clock at the last commit that a gateway has seen.
@@ -97,7 +89,7 @@ struct SpoolPosition {
   uint64_t clock_us = 0;
 };
 
-// Tells a new correction from an earlier submission that was delayed in the gateway. See check_submission_order().
+// Tells a new correction from an earlier submission that was delayed in the gateway. See MessageOrder.
 struct Receipt {
   // Above the time for which a running gateway does not see another's commits, and below any sender's timeout.
   static constexpr Duration kMaxAge = std::chrono::seconds(2);

@@ -1,6 +1,5 @@
 #include "gateway/core/resend_identity.h"
 
-#include "gateway/core/image_identifiers.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/orientation.h"
 
@@ -13,9 +12,6 @@ std::string get_instance_key(const imaging::DicomAttributes& attributes) {
 
 ResendIdentity get_resend_identity(const imaging::DicomAttributes& attributes) {
   ResendIdentity identity = {get_instance_key(attributes), attributes.sop_instance_uid, attributes.sop_class_uid};
-  const wire::ImageIdentifiers identifiers = get_image_identifiers(attributes);
-  identity.is_anonymized = identifiers.is_anonymized();
-  identity.acquisition_time = identifiers.acquisition_time();
   if (const auto change = imaging::find_patient_reorientation(attributes)) {
     identity.rendering = uint32_t{change->reverses_rows} | uint32_t{change->reverses_columns} << 1 |
                          uint32_t{change->is_transposed} << 2;

@@ -1,4 +1,4 @@
-// What makes a DICOM instance a resend, a correction or another scan. See gateway/spool/resend_rule.h.
+// What makes a DICOM instance a resend, a correction or another scan. See gateway/reconciliation/decision.h.
 #pragma once
 
 #include "gateway/core/request.h"

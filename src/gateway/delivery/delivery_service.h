@@ -1,27 +1,25 @@
-// The gateway's DICOM interface: C-ECHO, C-STORE and STOW-RS in, structured reports out.
+// The threads that send reports to the PACS, and recheck them there.
 #pragma once
 
 #include <prometheus/gauge.h>
 
-#include "gateway/http/server.h"
-#include "gateway/intake/dicom_intake.h"
+#include "gateway/core/access_log.h"
+#include "gateway/dicom/config.h"
 #include "gateway/spool/spool.h"
 
 namespace twinfer::gateway {
 
-class DicomListener;
 class ReportRechecker;
 class ReportSender;
 
 // The references outlive it.
-class DicomService {
+class DeliveryService {
  public:
-  DicomService(const DicomConfig& config, RequestService& service, Spool& spool, imaging::DecoderPool& decoders,
-               prometheus::Registry& metrics);
-  ~DicomService();
+  DeliveryService(const DicomConfig& config, Spool& spool, const AccessLog& access_log, prometheus::Registry& metrics);
+  ~DeliveryService();
 
-  // Starts the configured threads, and adds a route to `http_server`, which must be destroyed before this object.
-  Status start_interfaces(HttpServer& http_server);
+  // Does nothing without a PACS.
+  Status start_threads();
   // See ReportRechecker::recheck_requests(). Returns `requests` unchanged without a PACS. Thread-safe.
   std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id);
   // See RecheckSchedule::read_max_recheck_age(). Absent without a PACS. Thread-safe.
@@ -29,14 +27,12 @@ class DicomService {
 
  private:
   const DicomConfig& config_;
-  RequestService& service_;
+  const AccessLog& access_log_;
   Spool& spool_;
   prometheus::Registry& metrics_;
   prometheus::Gauge& recheck_lag_seconds_;
-  DicomIntake intake_;
   std::unique_ptr<ReportRechecker> rechecker_;
   std::unique_ptr<ReportSender> report_sender_;
-  std::unique_ptr<DicomListener> listener_;
 };
 
 }  // namespace twinfer::gateway

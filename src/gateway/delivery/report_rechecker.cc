@@ -36,7 +36,7 @@ ReportRechecker::ReportRechecker(const DicomConfig& config, PacsTlsLayers tls_la
     : config_(config),
       tls_layers_(std::move(tls_layers)),
       database_(spool.get_database()),
-      schedule_(database_, spool.get_gateway_name(), config.report_destination->recheck_interval),
+      schedule_(database_, spool.get_options().gateway_name, config.report_destination->recheck_interval),
       access_log_(access_log),
       lag_seconds_(lag_seconds),
       outcomes_(metrics, "twinfer_gateway_dicom_rechecks_total", "Rechecks of an image and its report in the PACS"),

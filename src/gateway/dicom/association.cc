@@ -263,7 +263,7 @@ class Association {
     }
     const Result<std::string_view> contents = buffer.get_contents();
     const StoreOutcome outcome = contents.is_ok()
-                                     ? context_.intake.store_instance(*contents, claimant, caller_, receipt)
+                                     ? context_.intake.submit_instance(*contents, claimant, caller_, receipt)
                                      : context_.intake.refuse_unidentified_instance(contents.get_error(), caller_);
     T_DIMSE_C_StoreRSP response{};
     response.DimseStatus = static_cast<uint16_t>(outcome.status);

@@ -4,6 +4,7 @@
 #include <dcmtk/dcmnet/dimse.h>
 
 #include "gateway/core/resource_quota.h"
+#include "gateway/dicom/config.h"
 #include "gateway/dicom/socket_layer.h"
 #include "gateway/intake/dicom_intake.h"
 

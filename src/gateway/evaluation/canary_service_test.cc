@@ -112,8 +112,7 @@ TEST_F(CanaryServiceTest, TheDocumentsOfARestoredSpoolBringItsChecksAlong) {
 TEST_F(CanaryServiceTest, ARestoreUnderAnEarlierReleaseNeedsNoSecondPair) {
   second_.is_ready = false;
   const auto mark_restored = [](Transaction& transaction) {
-    transaction.get_state().set_restored_event_count(transaction.allocate_event_number());
-    transaction.renew_leases();
+    transaction.get_mutable_state().set_restored_event_count(transaction.allocate_event_number());
     return Status();
   };
   ASSERT_TRUE(spool_->get_database().run_write(mark_restored).is_ok());

@@ -58,13 +58,15 @@ wire::EvaluationHistory create_history(const client::Response& response, TimePoi
 }  // namespace
 
 Dispatcher::Dispatcher(EventLoop& loop, Executor& disk_executor, RandomSource& random, client::Client& client,
-                       std::shared_ptr<Spool> spool, AssignmentCallback on_assignment)
+                       std::shared_ptr<Spool> spool, AssignmentCallback on_assignment,
+                       WatchedIdsCallback list_watched_ids)
     : loop_(loop),
       disk_executor_(disk_executor),
       random_(random),
       client_(client),
       spool_(std::move(spool)),
-      on_assignment_(std::move(on_assignment)) {
+      on_assignment_(std::move(on_assignment)),
+      list_watched_ids_(std::move(list_watched_ids)) {
   poll_spool();
 }
 
@@ -74,7 +76,7 @@ void Dispatcher::notify_acceptance(Priority priority) {
 }
 
 bool Dispatcher::is_drained() const {
-  return slots_.is_empty() && unsaved_outcomes_.empty() && !is_exchanging_ && !is_exchange_due_;
+  return slots_.is_empty() && unsaved_leases_.empty() && !is_exchanging_ && !is_exchange_due_;
 }
 
 size_t Dispatcher::get_pending_count(Priority priority) const {
@@ -84,6 +86,7 @@ size_t Dispatcher::get_pending_count(Priority priority) const {
 void Dispatcher::poll_spool() {
   isolation_duration_ = client_.get_pair_pool().has_ready_pair() ? Duration() : isolation_duration_ + kPollInterval;
   withdraw_requests();
+  is_poll_due_ = true;
   request_exchange();
   loop_.post_after(kPollInterval, lifetime_.bind_callback([this] { poll_spool(); }));
 }
@@ -106,18 +109,18 @@ void Dispatcher::request_exchange() {
     return;
   }
   is_exchanging_ = true;
-  const ptrdiff_t outcome_count = std::min(std::ssize(unsaved_outcomes_), kMaxOutcomeCountPerExchange);
-  is_exchange_due_ = outcome_count < std::ssize(unsaved_outcomes_);
+  const ptrdiff_t outcome_count = std::min(std::ssize(unsaved_leases_), kMaxOutcomeCountPerExchange);
+  is_exchange_due_ = outcome_count < std::ssize(unsaved_leases_);
   WorkReport report = {
-      .outcomes = {unsaved_outcomes_.begin(), unsaved_outcomes_.begin() + outcome_count},
-      .released_leases = std::exchange(released_leases_, {}),
+      .ended_leases = {unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count},
       .is_draining = is_draining_,
       .defers_takeover = spool_->is_shared() && loop_.get_time() - kTakeoverDelay < spool_recovery_time_,
-      .skipped_ids = recently_released_ids_,
-      .event_count = event_count_,
-      .priority_raise_count = priority_raise_count_};
-  for (const auto& [id, request] : running_requests_) {
-    report.running_requests.emplace_back(id, request.priority);
+      .skipped_ids = recently_released_ids_};
+  if (std::exchange(is_poll_due_, false)) {
+    report.watched_ids = list_watched_ids_ ? list_watched_ids_() : std::vector<RequestId>();
+    for (const auto& [id, request] : running_requests_) {
+      report.running_requests.emplace_back(id, request.priority);
+    }
   }
   // A gateway that reaches no pair leaves the requests to the others.
   if (const client::PairPool& pool = client_.get_pair_pool(); pool.has_ready_pair()) {
@@ -140,7 +143,7 @@ void Dispatcher::request_exchange() {
               return;
             }
             spool_recovery_time_ = std::min(spool_recovery_time_, loop_.get_time());
-            unsaved_outcomes_.erase(unsaved_outcomes_.begin(), unsaved_outcomes_.begin() + outcome_count);
+            unsaved_leases_.erase(unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count);
             std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
             handle_assignment(*assignment);
           }));
@@ -149,7 +152,7 @@ void Dispatcher::request_exchange() {
 void Dispatcher::handle_assignment(const WorkAssignment& assignment) {
   pending_counts_ = assignment.pending_counts;
   client_.set_pending_versions(assignment.pending_versions);
-  if (!std::exchange(event_count_, assignment.event_count)) {
+  if (!std::exchange(has_assignment_, true)) {
     spdlog::info("resuming {} pending requests from the spool",
                  std::accumulate(pending_counts_.begin(), pending_counts_.end(), size_t{0}));
   }
@@ -158,7 +161,6 @@ void Dispatcher::handle_assignment(const WorkAssignment& assignment) {
       spdlog::warn("request {} failed: {}", record.id.to_hex(), record.error.message);
     }
   }
-  priority_raise_count_ = assignment.priority_raise_count;
   for (const RequestId& id : assignment.raised_ids) {
     if (const auto running = running_requests_.find(id); running != running_requests_.end()) {
       running->second.is_raised = true;
@@ -182,7 +184,7 @@ void Dispatcher::handle_assignment(const WorkAssignment& assignment) {
 void Dispatcher::submit_request(const LeasedRequest& request) {
   Result<RingArray> input = decode_input(request.record, model::view_as_bytes(request.encoded_input));
   if (!input.is_ok()) {
-    finish_request(request.queue, request.lease, input.get_error());
+    end_lease(request.queue, {request.lease, input.get_error()});
     return;
   }
   running_requests_[request.record.id] = {request.queue.get_priority()};
@@ -205,13 +207,13 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, cons
                                  wire::EvaluationHistory history) {
   if (const auto running = running_requests_.extract(response.request_id);
       !response.result.is_ok() && running && running.mapped().is_withdrawn) {
-    release_request(queue, {lease, std::move(history)});
+    end_lease(queue, {lease, std::nullopt, std::move(history)});
     return;
   }
   if (response.result.is_ok()) {
     failures_.erase(queue.version_id);
     slots_.set_failing(queue.version_id, false);
-    finish_request(queue, lease, response.result->logits_fixed_point, std::move(history));
+    end_lease(queue, {lease, response.result->logits_fixed_point, std::move(history)});
     return;
   }
   const Error& error = response.result.get_error();
@@ -221,13 +223,13 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, cons
   const bool is_final = response.is_version_deleted || failure.invalid_count >= kMaxInvalidCount;
   slots_.set_failing(queue.version_id, !is_final);
   if (is_final) {
-    finish_request(queue, lease, error, std::move(history));
+    end_lease(queue, {lease, error, std::move(history)});
     return;
   }
   loop_.post_after(from_seconds(to_seconds(kMeanRetryDelay) * (0.5 + random_.generate_fraction())),
                    lifetime_.bind_callback([this, lease, queue, history = std::move(history)] {
                      skip_request_briefly(lease->id);
-                     release_request(queue, {lease, history});
+                     end_lease(queue, {lease, std::nullopt, history});
                    }));
 }
 
@@ -238,16 +240,9 @@ void Dispatcher::skip_request_briefly(const std::string& id) {
   }
 }
 
-void Dispatcher::release_request(const QueueKey& queue, ReleasedLease released) {
+void Dispatcher::end_lease(const QueueKey& queue, EndedLease ended) {
   slots_.release_slot(queue);
-  released_leases_.push_back(std::move(released));
-  request_exchange();
-}
-
-void Dispatcher::finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result,
-                                wire::EvaluationHistory history) {
-  slots_.release_slot(queue);
-  unsaved_outcomes_.push_back({lease->id, std::move(result), lease, std::move(history)});
+  unsaved_leases_.push_back(std::move(ended));
   request_exchange();
 }
 

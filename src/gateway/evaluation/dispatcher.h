@@ -17,9 +17,13 @@ class Dispatcher {
   // Called after each successful exchange with the spool.
   using AssignmentCallback = std::function<void(const WorkAssignment&)>;
 
+  // Returns the requests whose end at any gateway an assignment must report.
+  using WatchedIdsCallback = std::function<std::vector<RequestId>()>;
+
   // The references outlive the dispatcher.
   Dispatcher(EventLoop& loop, Executor& disk_executor, RandomSource& random, client::Client& client,
-             std::shared_ptr<Spool> spool, AssignmentCallback on_assignment);
+             std::shared_ptr<Spool> spool, AssignmentCallback on_assignment,
+             WatchedIdsCallback list_watched_ids = nullptr);
 
   // This gateway has added a request to the spool. Other changes are found by polling.
   void notify_acceptance(Priority priority);
@@ -48,14 +52,12 @@ class Dispatcher {
   // Returns to the spool the requests that would end sooner under their new priority, or on another gateway.
   void withdraw_requests();
   void skip_request_briefly(const std::string& id);
-  void release_request(const QueueKey& queue, ReleasedLease released);
+  void end_lease(const QueueKey& queue, EndedLease ended);
   void request_exchange();
   void handle_assignment(const WorkAssignment& assignment);
   void submit_request(const LeasedRequest& request);
   void handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response,
                        wire::EvaluationHistory history);
-  void finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result,
-                      wire::EvaluationHistory history = {});
 
   EventLoop& loop_;
   Executor& disk_executor_;
@@ -63,21 +65,21 @@ class Dispatcher {
   client::Client& client_;
   const std::shared_ptr<Spool> spool_;
   const AssignmentCallback on_assignment_;
+  const WatchedIdsCallback list_watched_ids_;
 
   SlotTable slots_;
   std::map<std::string, VersionFailure> failures_;  // By version id, since that version's last result.
-  std::vector<Outcome> unsaved_outcomes_;
-  std::vector<ReleasedLease> released_leases_;
+  std::vector<EndedLease> unsaved_leases_;
   std::map<RequestId, RunningRequest> running_requests_;
   std::set<std::string> recently_released_ids_;
-  std::optional<uint64_t> event_count_;
-  uint64_t priority_raise_count_ = 0;
   // Since a pair was last ready. Counted in polls, since after a pause of this process the pairs' messages are unread.
   Duration isolation_duration_{};
   // When the exchanges last began to succeed after a failure. The maximum during the failure.
   TimePoint spool_recovery_time_ = TimePoint::min();
   ByPriority<size_t> pending_counts_{};
   ByPriority<size_t> uncounted_acceptances_{};  // Those that `pending_counts_` may lack.
+  bool has_assignment_ = false;
+  bool is_poll_due_ = false;
   bool is_exchanging_ = false;
   bool is_exchange_due_ = false;
   bool is_draining_ = false;

@@ -15,7 +15,7 @@ using ::testing::HasSubstr;
 class DispatcherTest : public testing::SpoolFixture {
  protected:
   DispatcherTest() {
-    options_.sqlite_clock = [this] {
+    options_.clock = [this] {
       return std::chrono::floor<std::chrono::microseconds>(loop_.get_time().time_since_epoch());
     };
     restart_gateway();

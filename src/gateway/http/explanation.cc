@@ -70,7 +70,7 @@ struct ReportStatus {
   std::string cause;
 };
 
-ReportStatus explain_undelivered_report(const UndeliveredReport& report, bool is_pending, const std::string& outage) {
+ReportStatus explain_undelivered_report(const ReportColumns& report, bool is_pending, const std::string& outage) {
   if (report.hold_cause == HoldCause::kPossibleReplay) {
     return {"held", fmt::format("{}; finish the restore with /v1/reports/release?cause=possible_replay",
                                 get_name(*report.hold_cause))};

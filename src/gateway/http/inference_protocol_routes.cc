@@ -29,7 +29,7 @@ Result<std::shared_ptr<const model::ModelVersion>> resolve_submission(const Rout
   std::shared_ptr<const model::ModelVersion> version;
   if (!submission.identity.key.empty()) {
     const ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity);
-    TWINFER_ASSIGN_OR_RETURN(version, context.spool.find_request_version(key));
+    TWINFER_ASSIGN_OR_RETURN(version, context.spool.get_admission().find_request_version(key));
   }
   return version != nullptr ? version : context.service.resolve_model(submission.model_name, submission.version_id);
 }

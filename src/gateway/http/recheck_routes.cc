@@ -54,11 +54,11 @@ Result<SearchResult> erase_and_recheck(const RouteContext& context, const Reques
     }
   }
   const std::string patient_id = selector.kind == IdentifierKind::kPatientId ? selector.value : "";
-  for (RecheckedRequest& request : context.dicom_service.recheck_requests(std::move(requests), patient_id)) {
+  for (RecheckedRequest& request : context.delivery_service.recheck_requests(std::move(requests), patient_id)) {
     matches_by_id.at(request.id)->stored = std::move(request.stored);
   }
   // Precedes the list, so that the age is an upper bound.
-  TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids_age, context.dicom_service.read_max_recheck_age());
+  TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids_age, context.delivery_service.read_max_recheck_age());
   TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids, list_orphaned_ids(context.spool.get_database()));
   return matches;
 }

@@ -90,9 +90,9 @@ Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& req
   TWINFER_RETURN_IF_ERROR(id ? check_parameter_names(request, {"skip_query"})
                              : check_parameter_names(request, {"cause"}));
   TWINFER_ASSIGN_OR_RETURN(const bool skips_query, parse_flag(request, "skip_query"));
-  if (id && skips_query) {
-    TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().release_without_query(*id, request.receipt));
-    record_action(context, request, "release_unverified_report", id);
+  if (id) {
+    TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().release_hold(*id, request.receipt, skips_query));
+    record_action(context, request, skips_query ? "release_unverified_report" : "release_reports", id);
     return make_json_response({{"report_count", 1}});
   }
   const bool has_cause = request.parameters.contains("cause");
@@ -101,8 +101,7 @@ Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& req
     return make_error(ErrorCode::kInvalidArgument, "cause is '{:.32}', expected {}", request.get_parameter("cause"),
                       get_name(max_cause));
   }
-  TWINFER_ASSIGN_OR_RETURN(const size_t report_count,
-                           context.service.get_report_queue().release_holds(id, request.receipt, max_cause));
+  TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().release_all_holds(max_cause));
   record_action(context, request, "release_reports", id);
   return make_json_response({{"report_count", report_count}});
 }

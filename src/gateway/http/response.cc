@@ -27,8 +27,6 @@ int get_http_status(ErrorCode code) {
 
 }  // namespace
 
-std::string format_json(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
-
 HttpResponse make_json_response(const Json& value, int status) {
   return {status, "application/json", format_json(value) + "\n"};
 }

@@ -8,13 +8,13 @@
 
 namespace twinfer::gateway {
 
-class DicomService;
+class DeliveryService;
 
 // The references outlive the server.
 struct RouteContext {
   RequestService& service;
   Spool& spool;
-  DicomService& dicom_service;
+  DeliveryService& delivery_service;
   const Telemetry& telemetry;
   std::string gateway_name;
   std::string default_model;

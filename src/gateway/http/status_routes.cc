@@ -39,7 +39,7 @@ Json describe_history(const std::vector<HistoryInterval>& intervals) {
 }
 
 Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& request) {
-  TWINFER_ASSIGN_OR_RETURN(std::vector<RequestRecord> records, context.spool.list_recent(kRecentRequestCount));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<RequestRecord> records, context.spool.list_recent(kRecentRequestCount));
   TWINFER_ASSIGN_OR_RETURN(const Json verdicts, describe_canary_verdicts(context.spool));
   const GatewayState state = context.telemetry.get_state();
   Json status = describe_readiness(state.readiness);
@@ -50,7 +50,9 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& r
                  {"canary_verdicts", verdicts},
                  {"spool",
                   {{"used_bytes", state.spool.used_bytes},
-                   {"limit_bytes", context.spool.get_limit_bytes()},
+                   {"limit_bytes", context.spool.get_options().limit_bytes},
+                   {"result_bytes", state.spool.result_bytes},
+                   {"result_limit_bytes", context.spool.get_options().result_limit_bytes},
                    {"urgent_count", state.pending_counts[size_t(Priority::kUrgent)]},
                    {"live_count", state.pending_counts[size_t(Priority::kLive)]},
                    {"backfill_count", state.pending_counts[size_t(Priority::kBackfill)]},
@@ -73,8 +75,7 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& r
     status["pairs"].back().update({{"id", pair.pair_id}, {"scan_count", pair.scan_count}});
   }
   std::vector<RequestId> ended_ids;
-  for (RequestRecord& record : records) {
-    record.logits_fixed_point.resize(record.version->manifest.labels.size());  // Omits the heat maps.
+  for (const RequestRecord& record : records) {
     if (record.state != RequestState::kPending) {
       ended_ids.push_back(record.id);
     }

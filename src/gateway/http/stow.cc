@@ -35,9 +35,10 @@ std::string_view select_response_type(const HttpRequest& request) {
   return xml_quality > json_quality ? kDicomXmlType : json_quality > 0 ? kDicomJsonType : "";
 }
 
-}  // namespace
-
 HttpResponse handle_stow_request(DicomIntake& intake, const HttpRequest& request) {
+  if (!intake.has_models()) {
+    return make_error_response(404, "STOW-RS needs dicom.model or default_model in the gateway's configuration");
+  }
   const std::string_view response_type = select_response_type(request);
   if (response_type.empty()) {
     return make_error_response(406, fmt::format("Accept allows neither {} nor {}", kDicomJsonType, kDicomXmlType));
@@ -61,9 +62,16 @@ HttpResponse handle_stow_request(DicomIntake& intake, const HttpRequest& request
   std::vector<StoreOutcome> outcomes;
   for (const std::string_view file : *files) {
     outcomes.push_back(
-        intake.store_instance(file, request.claimant, request.caller, request.receipt, request.path_groups[0]));
+        intake.submit_instance(file, request.claimant, request.caller, request.receipt, request.path_groups[0]));
   }
   return encode_stow_response(outcomes, response_type, request.get_external_path("/v1/requests/"));
+}
+
+}  // namespace
+
+void add_stow_routes(HttpServer& server, DicomIntake& intake) {
+  server.add_route(HttpServer::Method::kPost, "/dicomweb/studies(?:/([^/]+))?",
+                   [&intake](HttpRequest& request) { return handle_stow_request(intake, request); });
 }
 
 }  // namespace twinfer::gateway

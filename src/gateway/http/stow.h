@@ -6,8 +6,8 @@
 
 namespace twinfer::gateway {
 
-// The body is multipart/related with application/dicom parts, or one application/dicom file. The first path group is
-// the study's UID, or empty.
-HttpResponse handle_stow_request(DicomIntake& intake, const HttpRequest& request);
+// /dicomweb/studies. The body is multipart/related with application/dicom parts, or one application/dicom file.
+// `intake` outlives `server`.
+void add_stow_routes(HttpServer& server, DicomIntake& intake);
 
 }  // namespace twinfer::gateway

@@ -1,14 +1,28 @@
-// What the HTTP and DICOM interfaces share: durable submission, results, and the queue of undelivered reports.
+// What every interface uses: durable submission and results. It connects their threads to the decoders, the spool and
+// the event loop.
 #pragma once
 
-#include <set>
-#include <string_view>
+#include <atomic>
 
 #include "gateway/core/access_log.h"
+#include "gateway/core/receipt_clock.h"
 #include "gateway/core/resource_quota.h"
-#include "gateway/spool/report_queue.h"
+#include "gateway/evaluation/dispatcher.h"
+#include "gateway/intake/telemetry.h"
+#include "imaging/file_decoder.h"
 
 namespace twinfer::gateway {
+
+struct ServiceOptions {
+  Duration live_timeout = std::chrono::hours(1);  // Also of urgent requests.
+  Duration backfill_timeout = std::chrono::hours(24);
+  size_t decoder_process_count = 1;
+  // Applies to DICOM files from every interface: for the models with these names, or for all if there is none.
+  imaging::SiteFilter site_filter;
+  std::vector<std::string> filtered_model_names;
+  std::filesystem::path access_log_file;
+  bool is_access_log_in_data_directory = false;  // A restore then replaces it.
+};
 
 struct Submission {
   std::string model_name;
@@ -19,7 +33,7 @@ struct Submission {
   Interface interface = Interface::kUpload;
   // Such as an AE title or a client's address. Senders share the spool and the pairs. Only a keyed digest is stored.
   std::string sender;
-  // Its scope is the interface and the model name. See Spool::add_request() for the rule.
+  // Its scope is the interface and the model name. See gateway/reconciliation/decision.h.
   ResendIdentity identity;
   std::optional<Receipt> receipt;
   // If not empty, the ended request enters the ReportQueue, and does not expire while it is there.
@@ -29,67 +43,101 @@ struct Submission {
   Caller caller;
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.
   wire::ImageIdentifiers identifiers;
-  std::string modality;                          // Of a DICOM instance.
-  std::vector<std::string> rejected_uids;        // Of a rejection note. See wire::Exclusion.
-  std::optional<uint64_t> compared_event_count;  // Set by hold_other_patients_copies().
-  std::vector<std::string> held_copy_ids;        // The same.
-  InvalidatedRequests invalidated_requests;      // Extended by apply_refused_image(), and stored in the exclusion.
 };
 
-// Thread-safe. Every method may block, so none may be called on the event loop's thread.
+// Created and destroyed on the event loop's thread. The references outlive it. Unless a comment says otherwise, a
+// method is thread-safe and may block, so it must not be called on that thread.
 class RequestService {
  public:
   using EndCallback = std::function<void(const Result<RequestRecord>&)>;
 
-  virtual ~RequestService() = default;
+  RequestService(const ServiceOptions& options, EventLoop& loop, Executor& disk_executor, client::Client& client,
+                 imaging::DecoderPool& decoders, std::shared_ptr<Spool> spool, Telemetry& telemetry);
+
+  // Each call of the decoders waits for the share of `claimant`, which outlives the result.
+  imaging::FileDecoder open_file(std::string_view file_contents, const Claimant& claimant);
 
   // Decodes an image file and returns once the model's input and version are durable in the spool. Errors:
   // kInvalidArgument (unreadable or ineligible), kNotFound (model), kFailedPrecondition (idempotency key),
   // kResourceExhausted (full spool), kUnavailable (draining, no database, or no server names the version), kIoFailure
   // and kDataLoss (disk).
-  virtual Result<Acceptance> submit_image(const Submission& submission, std::string_view file_contents) = 0;
+  Result<Acceptance> submit_image(const Submission& submission, std::string_view file_contents);
   // The same for a tensor in the layout and range of the ONNX input.
-  virtual Result<Acceptance> submit_tensor(const Submission& submission, std::span<const float> tensor) = 0;
-
-  // For an image with an instance that is not accepted, for any cause. Withdraws or holds the reports that it corrects.
-  // After an error, the sender must send the image again.
-  virtual Status apply_refused_image(Submission& submission, std::string_view file_contents) = 0;
-  // For any DICOM image, before its submission. See hold_reports_of_same_acquisition(). Counts and logs an error, after
-  // which the sender must send the image again.
-  virtual Status hold_other_patients_copies(Submission& submission, std::string_view file_contents) = 0;
-  // The models, except for `excluded_names`, that have a DICOM request for the instance of `identity`.
-  virtual Result<std::set<std::string>> list_models_of_instance(const ResendIdentity& identity,
-                                                                std::span<const std::string> excluded_names) = 0;
-  // Whether the spool's last transaction has reached its database. Does not block.
-  virtual bool is_spool_reachable() const = 0;
-
+  Result<Acceptance> submit_tensor(const Submission& submission, std::span<const float> tensor);
+  // The same for a DICOM instance and each of `model_names`, with one result for each. If `refusal` is an error, that
+  // is every result. See Admission::add_instance().
+  std::vector<Result<Acceptance>> submit_to_models(const Submission& submission,
+                                                   std::span<const std::string> model_names, imaging::FileDecoder& file,
+                                                   const Status& refusal);
   // Counts and logs a submission that its interface has refused.
-  virtual void record_refusal(const Submission& submission, const Error& cause) = 0;
-  // Stores why an image has no request. Fails at once while the spool is unhealthy. `file_contents` is empty
-  // for an instance that is no image.
-  virtual Status record_exclusion(const Submission& submission, const Error& cause, std::string_view file_contents) = 0;
+  void record_refusal(const Submission& submission, const Error& cause) { record_submission(submission, cause, {}); }
+
   // See render_result_on_file().
-  virtual Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
-                                             const Claimant& claimant) = 0;
-
-  virtual Result<std::shared_ptr<const model::ModelVersion>> resolve_model(
-      const std::string& name, std::optional<ModelVersionId> version_id) = 0;
-
-  // Waits for a decoder's share, for a caller that uses the decoders itself. submit_image() takes its own.
-  virtual ResourceQuota::Reservation reserve_decoder(const Claimant& claimant) = 0;
+  Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
+                                     const Claimant& claimant);
+  Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
+                                                                   std::optional<ModelVersionId> version_id);
 
   // kNotFound if `id` is unknown or expired, and kDataLoss if its record is damaged.
-  virtual Result<RequestRecord> read_request(RequestId id) = 0;
+  Result<RequestRecord> read_request(RequestId id) { return spool_->read_request(id); }
   // Calls `on_ended` once, with what read_request() returns when any gateway has ended the request. Call
   // read_request() AFTER this method to cover a request that has already ended. Does not block. `on_ended` runs on the
   // event loop's thread and must not block or release a handle. It does not run after the handle's destruction.
-  [[nodiscard]] virtual std::shared_ptr<void> watch_request(RequestId id, EndCallback on_ended) = 0;
+  [[nodiscard]] std::shared_ptr<void> watch_request(RequestId id, EndCallback on_ended);
 
   // For a message whose head has just been read. The caller sets `is_abandoned`. Does not block.
-  virtual Receipt create_receipt() = 0;
+  Receipt create_receipt();
+  Spool& get_spool() { return *spool_; }
+  ReportQueue& get_report_queue() { return spool_->get_reports(); }
+  AccessLog& get_access_log() { return access_log_; }
 
-  virtual ReportQueue& get_report_queue() = 0;
-  virtual AccessLog& get_access_log() = 0;
+  // The following are called on the event loop's thread.
+  const Dispatcher& get_dispatcher() const { return dispatcher_; }
+  // Refuses further submissions.
+  void start_draining();
+  bool is_draining() const { return is_draining_; }
+  bool is_drained() const { return submission_count_ == 0 && dispatcher_.is_drained(); }
+  // Makes every current and later wait return at once, so that the interfaces' threads can be joined.
+  void cancel_waits();
+
+ private:
+  // Sets the input and the preview of a request whose record has its version.
+  using InputDecoder = std::function<Status(NewRequest&)>;
+  using Acceptances = std::vector<Result<Acceptance>>;
+
+  // A handle may outlive the service.
+  struct Watches {
+    std::mutex mutex;
+    std::multimap<RequestId, EndCallback> callbacks;  // A callback is null once it has run.
+  };
+
+  // Counts and logs the results of `accept_requests`, and tells the dispatcher.
+  Acceptances run_submission(const Submission& submission, const std::function<Acceptances()>& accept_requests);
+  NewRequest create_request(const Submission& submission, const std::string& model_name, Bytes contents = {}) const;
+  Status prepare_request(const Submission& submission, const InputDecoder& decode_input, NewRequest& request);
+  // For an interface without instances. `file` is null for a tensor.
+  Result<Acceptance> accept_upload(const Submission& submission, Bytes contents, imaging::FileDecoder* file,
+                                   const InputDecoder& decode_input);
+  void record_submission(const Submission& submission, const Result<Acceptance>& acceptance, Duration duration);
+  std::vector<RequestId> list_watched_ids() const;
+  void handle_assignment(const WorkAssignment& assignment);
+  void poll_receipt_clock();
+
+  const ServiceOptions options_;
+  EventLoop& loop_;
+  client::Client& client_;
+  imaging::DecoderPool& decoders_;
+  const std::shared_ptr<Spool> spool_;
+  Telemetry& telemetry_;
+  ResourceQuota decoder_quota_;
+  AccessLog access_log_;
+  ReceiptClock receipt_clock_;
+  std::atomic<bool> is_draining_ = false;
+  std::atomic<bool> are_waits_cancelled_ = false;
+  std::atomic<size_t> submission_count_ = 0;  // In progress, until the dispatcher has the request.
+  const std::shared_ptr<Watches> watches_ = std::make_shared<Watches>();
+  Dispatcher dispatcher_;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinfer::gateway

@@ -59,6 +59,8 @@ Telemetry::Telemetry(prometheus::Registry& registry)
       ready_pair_count_(add_gauge(registry, "ready_pair_count", "Connected pairs that take scans")),
       spool_used_bytes_(add_gauge(registry, "spool_used_bytes", "Counted against spool_limit_mib")),
       spool_limit_bytes_(add_gauge(registry, "spool_limit_bytes", "spool_limit_mib")),
+      result_used_bytes_(add_gauge(registry, "result_used_bytes", "Counted against result_limit_mib")),
+      result_limit_bytes_(add_gauge(registry, "result_limit_bytes", "result_limit_mib")),
       undelivered_result_count_(add_gauge(registry, "undelivered_result_count", "Results that await delivery")),
       refused_report_count_(
           add_gauge(registry, "refused_report_count", "Undelivered reports that the PACS keeps refusing")),
@@ -132,6 +134,8 @@ void Telemetry::set_state(GatewayState state) {
       double(std::ranges::count_if(state.pairs, [](const PairHealth& pair) { return pair.readiness.is_ok(); })));
   spool_used_bytes_.Set(double(state.spool.used_bytes));
   spool_limit_bytes_.Set(double(state.spool_limit_bytes));
+  result_used_bytes_.Set(double(state.spool.result_bytes));
+  result_limit_bytes_.Set(double(state.result_limit_bytes));
   undelivered_result_count_.Set(double(state.spool.undelivered_count));
   refused_report_count_.Set(double(state.spool.refused_count));
   held_report_count_.Set(double(state.spool.held_count));

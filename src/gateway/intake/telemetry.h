@@ -31,6 +31,7 @@ struct GatewayState {
   ByPriority<size_t> pending_counts{};
   SpoolUsage spool;
   size_t spool_limit_bytes = 0;
+  size_t result_limit_bytes = 0;
   bool is_spool_healthy = true;
   bool is_spool_damaged = false;
   bool lacks_standby = false;  // The spool is in PostgreSQL, whose commits wait for no standby.
@@ -81,6 +82,8 @@ class Telemetry {
   prometheus::Gauge& ready_pair_count_;
   prometheus::Gauge& spool_used_bytes_;
   prometheus::Gauge& spool_limit_bytes_;
+  prometheus::Gauge& result_used_bytes_;
+  prometheus::Gauge& result_limit_bytes_;
   prometheus::Gauge& undelivered_result_count_;
   prometheus::Gauge& refused_report_count_;
   prometheus::Gauge& held_report_count_;

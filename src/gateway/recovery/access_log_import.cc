@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "gateway/http/response.h"
+#include "gateway/core/json.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/spool/tombstone_store.h"
 

@@ -3,7 +3,8 @@
 #include "base/file.h"
 #include "gateway/core/input_codec.h"
 #include "gateway/rendering/report.h"
-#include "gateway/spool/identifier_index.h"
+#include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/format1_conversion.h"
 #include "storage/sqlite_log.h"
 #include "storage/sqlite_salvage.h"
 
@@ -23,7 +24,7 @@ struct SalvagedRequest {
   auto get_progress() const {
     const wire::SpooledRequest& stored = contents.stored;
     return std::tuple(number != 0, RequestState(stored.state()) != RequestState::kPending, has_no_report,
-                      stored.refused_correction_number(), stored.ByteSizeLong());
+                      stored.last_submission_number(), stored.ByteSizeLong());
   }
 };
 
@@ -55,8 +56,9 @@ void add_request_row(const SqlRow& row, const std::string& serialized, SalvagedR
 
 bool has_state_columns(const SqlRow& row) {
   constexpr size_t kKeyCheckBytes = 16;
-  return row.size() == 3 && row[0].integer >= kOldestEncryptedFormatVersion && row[1].bytes.size() == kKeyCheckBytes &&
-         row[2].bytes.size() > SpoolKey::kSealOverheadBytes && row[0].integer <= UINT8_MAX;
+  return (row.size() == 3 || row.size() == 4) && row[0].integer >= kOldestEncryptedFormatVersion &&
+         row[1].bytes.size() == kKeyCheckBytes && row[2].bytes.size() > SpoolKey::kSealOverheadBytes &&
+         row[0].integer <= UINT8_MAX;
 }
 
 // Nothing authenticates a row of format 1, so this trusts it as far as the conversion does.
@@ -103,7 +105,7 @@ void add_format1_requests(SalvagedSpool& spool) {
   }
 }
 
-// The column count narrows down a row's table, and the encrypted value proves it. See spool_format.cc.
+// The column count narrows down a row's table, and the encrypted value proves it. See migrations.cc.
 void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
   const std::string id = row[0].bytes;
   const auto open_column = [&](std::string_view table, size_t column_count, size_t index) {
@@ -126,7 +128,8 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     }
   } else if (row.size() == 3 && key.open_value("documents", id + row[1].bytes, row[2].bytes)) {
     spool.documents.push_back(std::move(row));
-  } else if (const auto serialized = row.size() == 3 ? open_spool_state(key, row[2].bytes) : std::nullopt) {
+  } else if (const auto serialized =
+                 row.size() == 3 || row.size() == 4 ? open_spool_state(key, row[2].bytes) : std::nullopt) {
     if (wire::SpoolState state;
         state.ParseFromString(*serialized) && (!spool.state || state.clock_us() > spool.state->clock_us())) {
       spool.state = std::move(state);
@@ -200,7 +203,7 @@ const char* complete_request(const SalvagedSpool& spool, SalvagedRequest& reques
   if (request.number == 0) {
     return "record";
   }
-  stored.clear_refused_correction_number();
+  stored.clear_last_submission_number();
   if (request.has_no_report) {
     contents.delivery_context.clear();
     contents.hold_cause.reset();
@@ -235,13 +238,10 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     }
   }
   std::ranges::sort(requests, {}, &SalvagedRequest::number);
-  if (spool.state) {
-    record_branch_point(*spool.state, spool.state->commit_count() + 1, options.gateway_name);
-  }
   const wire::SpoolState previous_state = spool.state.value_or(wire::SpoolState());
   // An interrupted move continues by the spool's id and the requests' numbers.
   const auto skip_events = [&](Transaction& transaction, uint64_t event_count) {
-    wire::SpoolState& state = transaction.get_state();
+    wire::SpoolState& state = transaction.get_mutable_state();
     state.set_event_count(std::max(state.event_count(), std::min(event_count, previous_state.event_count())));
   };
   TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(options));
@@ -250,28 +250,19 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
       for (size_t index = start; index < std::min(start + kInsertionBatchSize, requests.size()); ++index) {
         skip_events(transaction, requests[index]->number - 1);
-        insert_request(transaction, requests[index]->contents, 0);
+        insert_request(transaction, requests[index]->contents);
       }
       return Status();
     }));
   }
   TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
     skip_events(transaction, previous_state.event_count());
-    wire::SpoolState& state = transaction.get_state();
+    wire::SpoolState& state = transaction.get_mutable_state();
     state.set_spool_id(spool.state ? previous_state.spool_id() : state.spool_id());
-    state.set_commit_count(uint64_t(state.database_time_us()));  // Above every witness's.
-    state.set_recovered_timeline_id(previous_state.timeline_id());
-    state.set_origin(spool.state ? compute_origin(transaction.get_key(), previous_state, options.gateway_name) : "");
-    state.set_holds_new_reports(previous_state.holds_new_reports());
-    state.set_is_loss_assumed(previous_state.is_loss_assumed());
-    state.set_last_gateway_name(previous_state.last_gateway_name());
-    if (previous_state.has_branch_point()) {
-      *state.mutable_branch_point() = previous_state.branch_point();
-    }
+    state.set_commit_count(uint64_t(state.database_time_us()));  // Above that of every copy of the file.
     state.set_move_id(previous_state.move_id());
     *state.mutable_abandoned_move_ids() = previous_state.abandoned_move_ids();
     state.set_has_unlisted_loss(summary.has_unlisted_loss);
-    transaction.renew_leases();  // Stores the state.
     for (const auto& [id, request] : spool.requests) {
       if (request.number == 0) {
         insert_lost_request(transaction, id);
@@ -283,8 +274,7 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
       store_exclusion(transaction, exclusion);
     }
     for (const SqlRow& row : spool.documents) {
-      transaction.execute_statement("INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (kind, name) DO NOTHING",
-                                    {row[0].bytes, row[1].bytes, row[2].bytes});
+      DocumentStore::store_sealed_document(transaction, row);
     }
     return Status();
   }));
@@ -345,7 +335,7 @@ Result<RecoverySummary> replace_spool_file(const SpoolOptions& options, const fs
   TWINFER_RETURN_IF_ERROR(write_spool(spool,
                                       {.data_directory = work_directory,
                                        .key_file = key_file,
-                                       .sqlite_clock = options.sqlite_clock,
+                                       .clock = options.clock,
                                        .gateway_name = options.gateway_name},
                                       summary));
   // `path` never lacks a file, since a gateway would create an empty spool there.

@@ -58,7 +58,7 @@ class SpoolRecoveryTest : public testing::SpoolFixture {
 
   // Returns the delivery contexts.
   std::set<std::string> release_reports() {
-    EXPECT_TRUE(spool_->get_reports().release_holds(std::nullopt).is_ok());
+    EXPECT_TRUE(spool_->get_reports().release_all_holds().is_ok());
     const std::vector<std::string> contexts = deliver_reports();
     return {contexts.begin(), contexts.end()};
   }

@@ -80,10 +80,6 @@ std::string encode_delivery_context(const DicomAttributes& source) {
   return std::string(kContextPrefix) + imaging::serialize_dicom_attributes(source);
 }
 
-bool is_former_delivery_context(std::string_view delivery_context) {
-  return !delivery_context.empty() && !delivery_context.starts_with(kContextPrefix);
-}
-
 Result<DicomAttributes> decode_delivery_context(std::string_view delivery_context) {
   const bool has_prefix =
       delivery_context.starts_with(kContextPrefix) || delivery_context.starts_with(kFormerContextPrefix);

@@ -13,8 +13,6 @@ Status check_uids(const imaging::DicomAttributes& attributes);
 
 // What the spool keeps of an image's attributes until its report is delivered.
 std::string encode_delivery_context(const imaging::DicomAttributes& source);
-// Whether a release before 0.2.1 has stored it.
-bool is_former_delivery_context(std::string_view delivery_context);
 Result<imaging::DicomAttributes> decode_delivery_context(std::string_view delivery_context);
 
 struct ReportSubject {

@@ -21,11 +21,7 @@ class DeferredReportTest : public testing::SpoolFixture {
   }
 
   void hold_report(RequestId id) {
-    const Status status = spool_->get_database().run_write([&](Transaction& transaction) {
-      ReportQueue::hold_report(transaction, id.to_bytes(), HoldCause::kPossibleCorrection);
-      return Status();
-    });
-    ASSERT_TRUE(status.is_ok());
+    SpoolFixture::hold_report(id);
   }
 };
 
@@ -69,20 +65,20 @@ TEST_F(DeferredReportTest, OnlyItsOwnReleaseSkipsTheQueryAndALaterHoldRevokesTha
   ReportQueue& reports = spool_->get_reports();
   const RequestId id = add_report();
   hold_report(id);
-  ASSERT_TRUE(reports.release_holds(id).is_ok());
+  ASSERT_TRUE(reports.release_hold(id).is_ok());
   LeasedReport report = claim_report().value();
   EXPECT_FALSE(report.skips_query);
 
-  ASSERT_TRUE(reports.release_without_query(id).is_ok());  // During the query.
+  ASSERT_TRUE(reports.release_hold(id, {}, /*skips_query=*/true).is_ok());  // During the query.
   ASSERT_TRUE(reports.defer_report(report, "absent", 1h).is_ok());
   EXPECT_TRUE(claim_report().value().skips_query);
 
   hold_report(id);
-  ASSERT_TRUE(reports.release_holds(id).is_ok());
+  ASSERT_TRUE(reports.release_hold(id).is_ok());
   report = claim_report().value();
   EXPECT_FALSE(report.skips_query);
   ASSERT_TRUE(reports.mark_delivered(report).is_ok());
-  EXPECT_EQ(reports.release_without_query(id).get_error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(reports.release_hold(id, {}, /*skips_query=*/true).get_error().code, ErrorCode::kNotFound);
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ Result<std::map<std::string, std::string>> DocumentStore::list_documents(std::st
 }
 
 Status DocumentStore::put_document(std::string_view kind, std::string_view key, std::string_view value) {
-  return database_.run_write([&](Transaction& transaction) {
+  return database_.run_concurrent({}, [&](Transaction& transaction) {
     store_document(transaction, kind, key, value);
     return Status();
   });
@@ -72,6 +72,11 @@ Status DocumentStore::remove_document(std::string_view kind, std::string_view ke
     transaction.execute_statement("DELETE FROM documents WHERE kind = ?1 AND name = ?2", {kind, encode_key(key)});
     return Status();
   });
+}
+
+void DocumentStore::store_sealed_document(Transaction& transaction, const SqlRow& row) {
+  transaction.execute_statement("INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (kind, name) DO NOTHING",
+                                {row[0].bytes, row[1].bytes, row[2].bytes});
 }
 
 void DocumentStore::store_downtime_mark(Transaction& transaction) {

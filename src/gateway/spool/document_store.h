@@ -45,6 +45,8 @@ class DocumentStore {
                                                            std::string_view first_key);
   static void store_document(Transaction& transaction, std::string_view kind, std::string_view key,
                              std::string_view value);
+  // Of a row that `spool recover` has found, unless the key has a document.
+  static void store_sealed_document(Transaction& transaction, const SqlRow& row);
   static void store_downtime_mark(Transaction& transaction);
 
  private:

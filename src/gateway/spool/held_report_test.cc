@@ -21,15 +21,17 @@ struct Refusal {
 class HeldReportTest : public testing::SpoolFixture {
  protected:
   Status refuse_image(const Refusal& refusal, const std::optional<Receipt>& receipt = {}) {
-    return spool_->apply_refused_image(
-        {compute_resend_key(Interface::kUpload, "model", {refusal.patient, "1.2.3", refusal.name, refusal.rendering}),
-         receipt, [&](const model::Manifest& manifest) {
-           ImageInspection inspection = {.is_ineligible = refusal.is_ineligible};
-           if (refusal.pixel_seed) {
-             inspection.input = model::testing::generate_input(manifest.program, *refusal.pixel_seed);
-           }
-           return inspection;
-         }});
+    const ResendIdentity identity = {refusal.patient, "1.2.3", refusal.name, refusal.rendering};
+    NewRequest request = create_request({.identity = identity});
+    request.receipt = receipt;
+    request.inspect_image = [&](const model::Manifest& manifest) {
+      ImageInspection inspection = {.is_ineligible = refusal.is_ineligible};
+      if (refusal.pixel_seed) {
+        inspection.input = model::testing::generate_input(manifest.program, *refusal.pixel_seed);
+      }
+      return inspection;
+    };
+    return refuse_request(std::move(request), identity);
   }
 
   // Also checks the state's counter.
@@ -54,8 +56,9 @@ TEST_F(HeldReportTest, RefusedImageKeepsHoldsOrWithdrawsAPendingOrLeasedReport) 
       {{.name = "renamed"}, kWithdrawn},
       {{.patient = "B"}, kWithdrawn},
       {{.patient = "B", .is_ineligible = true}, kWithdrawn},
-      {{.patient = "B", .pixel_seed = std::nullopt}, kHeld},
-      {{.patient = "B", .rendering = 1, .pixel_seed = 2, .is_ineligible = true}, kHeld},
+      // The PACS decides these two: see ResendRuleTest.
+      {{.patient = "B", .pixel_seed = std::nullopt}, kKept},
+      {{.patient = "B", .rendering = 1, .pixel_seed = 2, .is_ineligible = true}, kKept},
       {{.name = "renamed", .pixel_seed = std::nullopt}, kHeld},
       {{.pixel_seed = std::nullopt, .is_ineligible = true}, kHeld},
       {{.pixel_seed = 2, .is_ineligible = true}, kHeld}};
@@ -84,19 +87,6 @@ TEST_F(HeldReportTest, RefusedImageKeepsHoldsOrWithdrawsAPendingOrLeasedReport) 
   }
 }
 
-TEST_F(HeldReportTest, AcceptedImageOfAnotherPatientAndRenderingHoldsTheReport) {
-  const auto send_rendering = [&](const std::string& patient, uint32_t rendering) {
-    add_request({.delivery_context = patient, .identity = {patient, "1.2.3", "", rendering}, .input_seed = rendering});
-  };
-  send_rendering("A", 2);
-  send_rendering("A", 1);
-  EXPECT_THAT(list_hold_causes(), IsEmpty());
-  send_rendering("B", 0);
-  send_rendering("C", 3);
-  EXPECT_THAT(deliver_reports(), ElementsAre("C"));
-  EXPECT_EQ(list_hold_causes(), std::vector(2, HoldCause::kPossibleCorrection));
-}
-
 TEST_F(HeldReportTest, ImageThatReturnsAfterARefusedCorrectionNamesItsDeliveredReport) {
   send_image("A", 1);
   deliver_reports();
@@ -113,11 +103,11 @@ TEST_F(HeldReportTest, StaleSubmissionNeitherWithdrawsNorReleasesNorRenewsARepor
   original.receipt = {spool_->get_database().get_position(), delayed.is_abandoned};
   advance_clock(3s);
   EXPECT_EQ(refuse_image({.patient = "B"}, delayed).get_error().code, ErrorCode::kUnavailable);
-  ASSERT_TRUE(refuse_image({.patient = "B", .pixel_seed = std::nullopt}).is_ok());
-  EXPECT_TRUE(spool_->add_request(original)->is_duplicate);
+  ASSERT_TRUE(refuse_image({.name = "renamed", .pixel_seed = std::nullopt}).is_ok());
+  EXPECT_TRUE(spool_->get_admission().add_request(original)->is_duplicate);
   EXPECT_THAT(list_hold_causes(), ElementsAre(HoldCause::kPossibleCorrection));
   ASSERT_TRUE(refuse_image({.patient = "B"}).is_ok());
-  EXPECT_EQ(spool_->add_request(original).get_error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(spool_->get_admission().add_request(original).get_error().code, ErrorCode::kUnavailable);
   EXPECT_THAT(deliver_reports(), IsEmpty());
 }
 
@@ -135,11 +125,10 @@ TEST_F(HeldReportTest, RestoreHoldsEveryReportUntilItIsReleased) {
   add_request({.delivery_context = "later"});
   EXPECT_EQ(*reports.retry_reports(std::nullopt), 0);
   advance_clock(2s);
-  EXPECT_THAT(deliver_reports(), IsEmpty());
-  EXPECT_EQ(*reports.release_holds(std::nullopt, {}, HoldCause::kPossibleReplay), 1);
+  EXPECT_EQ(*reports.release_all_holds(HoldCause::kPossibleReplay), 0);
   EXPECT_THAT(deliver_reports(), ElementsAre("later"));
   EXPECT_EQ(list_hold_causes(), std::vector(kReportCount, HoldCause::kRestoredSpool));
-  EXPECT_EQ(*reports.release_holds(std::nullopt), kReportCount);
+  EXPECT_EQ(*reports.release_all_holds(), kReportCount);
   EXPECT_EQ(spool_->run_maintenance()->undelivered_count, kReportCount);
   EXPECT_EQ(deliver_reports().size(), kReportCount);
   EXPECT_THAT(list_hold_causes(), IsEmpty());
@@ -150,15 +139,15 @@ TEST_F(HeldReportTest, RefusedCorrectionSurvivesARestoreAndAMoveAndNeedsItsOwnRe
       std::exchange(spool_, *Spool::open_spool({.data_directory = directory_ / "source"}));
   const RequestId id = send_image("A", 1).record.id;
   end_pending_requests();
-  ASSERT_TRUE(refuse_image({.patient = "B", .pixel_seed = std::nullopt}).is_ok());
+  ASSERT_TRUE(refuse_image({.name = "renamed", .pixel_seed = std::nullopt}).is_ok());
   ASSERT_TRUE(copy_spool(*spool_, *target).is_ok());
   spool_ = target;
   declare_restored();
-  EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 0);
+  EXPECT_EQ(*spool_->get_reports().release_all_holds(), 0);
   EXPECT_THAT(deliver_reports(), IsEmpty());
   EXPECT_THAT(list_hold_causes(), ElementsAre(HoldCause::kPossibleCorrection));
-  EXPECT_EQ(*spool_->get_reports().release_holds(id), 1);
-  EXPECT_EQ(spool_->get_reports().release_holds(id).get_error().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(spool_->get_reports().release_hold(id).is_ok());
+  EXPECT_EQ(spool_->get_reports().release_hold(id).get_error().code, ErrorCode::kNotFound);
   EXPECT_THAT(deliver_reports(), ElementsAre("A"));
 }
 

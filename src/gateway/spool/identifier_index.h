@@ -1,51 +1,48 @@
-// The table `identifiers`, which finds requests and exclusions by keyed digests, and the table `exclusions`.
+// The table `identifiers`, which finds requests and exclusions by keyed digests.
 #pragma once
 
-#include "gateway/spool/spool_database.h"
+#include "gateway/spool/transaction.h"
 
 namespace twinfer::gateway {
 
-// The values are part of the stored digests.
+// The values are part of the stored digests. Release 0.2.1 also stored rows of the kinds 4 and 5.
 enum class IdentifierKind : uint8_t {
   kPatientId = 0,
   kStudyInstanceUid = 1,
   kAccessionNumber = 2,
   kRequestId = 3,
-  kAcquisitionTime = 4,        // While the report is undelivered. The value may be empty.
-  kFormerAcquisitionTime = 5,  // Afterwards.
-  kRejectedInstance = 6,       // Of the exclusion of a rejection note.
-  kRecheckMark = 7             // See recheck_state.h.
+  kRejectedInstance = 6,  // Of the exclusion of a rejection note.
+  kRecheckMark = 7,
+  kInputChecksum = 8  // Of a DICOM request that is not anonymised.
 };
 
-inline constexpr uint64_t kMaxExclusionCount = 100'000;
-// The cause of a note that rejects images of its study as another patient's. Stored in the spool.
-inline constexpr std::string_view kRejectionNoteCause =
-    "the instance is a rejection note, which holds its study's reports";
+// The values are part of the stored digests. See recheck_state.h.
+enum class RecheckMark : uint8_t {
+  kOrphaned = 0,  // The PACS lacks the image under the request's study and patient.
+  kMisfiled = 1,  // The state has an alert.
+  kUnchecked = 2  // The last recheck has failed.
+};
+bool has_mark(const wire::RecheckState& state, RecheckMark mark);
 
 // The key of a row.
 std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value);
-// `id` is that of a request or of an exclusion.
+std::string compute_mark_digest(Transaction& transaction, RecheckMark mark);
+
+// `id` is that of a request or of an exclusion. An empty `value` gets no row.
+void index_value(Transaction& transaction, const std::string& id, IdentifierKind kind, std::string_view value);
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
-// For a request that enters the spool with a report.
-void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
-// Once for each spool: indexes the reports from before format 4, which have no acquisition time.
-void index_former_acquisitions(Transaction& transaction);
-// For a request whose report leaves the spool.
-void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored);
+void index_request(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored);
+void update_recheck_marks(Transaction& transaction, const std::string& id, const wire::RecheckState& previous_state,
+                          const wire::RecheckState& state);
+void delete_indexed_id(Transaction& transaction, const std::string& id);
 // The first ids above `after_id`.
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
-                                          const std::string& after_id, size_t max_count);
-
-// Adds it to the stored one. Without a count, it is one submission at the present time.
-void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);
-// Whether a rejection note of the same study lists the instance. A note of another patient counts too, unless that
-// patient has a request that it rejects: `image` is then the correction. A list that was too long to be stored has
-// every instance.
-bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image);
-// Absent if it is damaged.
-std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id, std::string_view sealed);
-void delete_exclusion(Transaction& transaction, const std::string& id);
-// Deletes some of those that are older than `retention`, or than the last kMaxExclusionCount.
-void delete_expired_exclusions(Transaction& transaction, Duration retention);
+                                          const std::string& after_id = "", size_t max_count = INT32_MAX);
+// For each ResendKey::instance_digest, the first requests that have no successor. One round trip.
+std::vector<std::string> list_instance_ids(Transaction& transaction, std::span<const std::string> instance_digests,
+                                           size_t max_count = INT32_MAX);
+// The same for these SOP instance UIDs and models.
+std::vector<std::string> list_instance_ids(Transaction& transaction, const std::set<std::string>& uids,
+                                           const std::set<std::string>& model_names, size_t max_count = INT32_MAX);
 
 }  // namespace twinfer::gateway

@@ -13,13 +13,13 @@ namespace {
 std::optional<uint64_t> find_commit_count(const SpoolKey& key, std::string_view page) {
   std::optional<uint64_t> commit_count;
   // A file's first page has another layout.
-  storage::salvage_rows(std::string(kSpoolPageBytes, '\0').append(page), kSpoolPageBytes,
-                        [&](const storage::SqlRow& row) {
-                          const std::optional<std::string> serialized = open_spool_state(key, row.back().bytes);
-                          if (wire::SpoolState state; serialized && state.ParseFromString(*serialized)) {
-                            commit_count = state.commit_count();
-                          }
-                        });
+  storage::salvage_rows(
+      std::string(kSpoolPageBytes, '\0').append(page), kSpoolPageBytes, [&](const storage::SqlRow& row) {
+        const std::optional<std::string> serialized = open_spool_state(key, row.size() > 2 ? row[2].bytes : "");
+        if (wire::SpoolState state; serialized && state.ParseFromString(*serialized)) {
+          commit_count = state.commit_count();
+        }
+      });
   return commit_count;
 }
 

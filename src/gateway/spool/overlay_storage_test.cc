@@ -33,7 +33,7 @@ class OverlayStorageTest : public testing::SpoolFixture {
     manifest.outputs.push_back({.map_labels = {"input"}});
     NewRequest request = create_request({.delivery_context = delivery_context});
     request.record.version = *model::create_version(manifest, {});
-    EXPECT_TRUE(spool_->add_request(request).is_ok());
+    EXPECT_TRUE(spool_->get_admission().add_request(request).is_ok());
     EXPECT_TRUE(store_outcome(claim_requests().at(0), logits));
     advance_clock(std::chrono::seconds(1));
     return request.record.id;
@@ -49,7 +49,7 @@ class OverlayStorageTest : public testing::SpoolFixture {
 };
 
 TEST_F(OverlayStorageTest, BacklogWhoseHeatMapsExceedItsInputsStaysWithinItsPartOfTheLimit) {
-  options_.limit_bytes = 256 << 10;
+  options_.result_limit_bytes = 256 << 10;
   reopen_spool();
   model::Manifest manifest = models_[0].version->manifest;
   for (size_t index = 0; index < 12; ++index) {
@@ -60,7 +60,7 @@ TEST_F(OverlayStorageTest, BacklogWhoseHeatMapsExceedItsInputsStaysWithinItsPart
   const auto submit_backfill = [&](size_t sender_index) {
     NewRequest request = create_request({.priority = Priority::kBackfill, .sender = std::to_string(sender_index)});
     request.record.version = version;
-    return spool_->add_request(request).is_ok();
+    return spool_->get_admission().add_request(request).is_ok();
   };
   for (size_t index = 0; submit_backfill(index); ++index) {
     if (index == 20) {
@@ -72,9 +72,9 @@ TEST_F(OverlayStorageTest, BacklogWhoseHeatMapsExceedItsInputsStaysWithinItsPart
       ASSERT_TRUE(store_outcome(request, Logits(model::get_output_element_count(manifest.program), 1)));
     }
   }
-  const double used_fraction = double(spool_->run_maintenance()->used_bytes) / double(options_.limit_bytes);
+  const double used_fraction = double(spool_->run_maintenance()->result_bytes) / double(options_.result_limit_bytes);
   EXPECT_GT(used_fraction, 0.5);
-  EXPECT_LT(used_fraction, Spool::kCapacityFractions[size_t(Priority::kBackfill)]);
+  EXPECT_LT(used_fraction, kCapacityFractions[size_t(Priority::kBackfill)]);
   EXPECT_TRUE(submit_request({.priority = Priority::kUrgent}).is_ok());
 }
 
@@ -91,6 +91,15 @@ TEST_F(OverlayStorageTest, PreviewLeavesWithADeliveredDroppedOrCorrectedReport) 
   EXPECT_EQ(report.preview, std::string(kPreviewBytes, 'c'));
   ASSERT_TRUE(spool_->get_reports().mark_delivered(report).is_ok());
   EXPECT_EQ(count_previews(), 0);
+}
+
+TEST_F(OverlayStorageTest, DeliveredResultsTakeNoSpaceFromUnfinishedWork) {
+  options_.limit_bytes = kPreviewBytes * 3 / 2;
+  reopen_spool();
+  while (spool_->run_maintenance()->result_bytes < options_.limit_bytes) {
+    add_result();
+  }
+  EXPECT_TRUE(submit_image("first", 'a').is_ok());
 }
 
 TEST_F(OverlayStorageTest, PreviewCountsAgainstTheLimit) {
@@ -111,7 +120,7 @@ TEST_F(OverlayStorageTest, SizeOfARecordIsIndependentOfItsResult) {
     EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, logits);
     EXPECT_EQ(spool_->read_request(id)->is_out_of_range, logits.empty());
     run_in_transaction([&](Transaction& transaction) {
-      wire::SpooledRequest stored = *load_request(transaction, id.to_bytes());
+      wire::SpooledRequest stored = load_row(transaction, id.to_bytes()).value().stored.value();
       stored.clear_origin();  // It holds a measured duration.
       record_sizes.insert(stored.ByteSizeLong());
     });
@@ -122,26 +131,23 @@ TEST_F(OverlayStorageTest, SizeOfARecordIsIndependentOfItsResult) {
 TEST_F(OverlayStorageTest, ReadsTheVarintLogitsOfFormat2) {
   const RequestId id = add_result();
   const Logits logits = {-5, 0, 1'000'000};
-  run_in_transaction([&](Transaction& transaction) {
-    wire::SpooledRequest stored = *load_request(transaction, id.to_bytes());
-    const size_t previous_size = stored.ByteSizeLong();
+  change_record(id.to_bytes(), [&](wire::SpooledRequest& stored) {
     stored.clear_logits_fixed_point();
     stored.mutable_varint_logits()->Assign(logits.begin(), logits.end());
-    update_request(transaction, id.to_bytes(), stored, previous_size);
-  });
+});
   EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, logits);
 }
 
 TEST_F(OverlayStorageTest, ResultsKeepTheirMapsInAFullSpoolUntilTheyExpire) {
   const std::vector<RequestId> ids = {add_result("delivered"), add_result(), add_result()};
   deliver_reports();
-  options_.limit_bytes = spool_->run_maintenance()->used_bytes;
+  options_.result_limit_bytes = spool_->run_maintenance()->result_bytes;
   reopen_spool();
   advance_clock(options_.retention - std::chrono::hours(1));
   EXPECT_THAT(count_outputs(ids), ::testing::Each(kOutputCount));
   EXPECT_EQ(submit_request({}).get_error().code, ErrorCode::kResourceExhausted);
   advance_clock(std::chrono::hours(2));
-  EXPECT_EQ(spool_->run_maintenance()->used_bytes, 0);
+  EXPECT_EQ(count_stored_bytes(), 0);
 }
 
 }  // namespace

@@ -3,16 +3,12 @@
 #include <set>
 
 #include "gateway/core/image_identifiers.h"
-#include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {
 namespace {
 
 constexpr int kMaxChangeCount = 32;
 constexpr Duration kMaxChangeAge = std::chrono::minutes(10);
-
-// Stands for every acquisition time.
-constexpr const char* kAnyTime = "*";
 
 uint32_t compute_tag(Transaction& transaction, std::string_view kind, std::string_view value) {
   const std::string digest = transaction.get_key().compute_keyed_digest(fmt::format("change:{}:{}", kind, value));
@@ -41,7 +37,7 @@ std::set<uint32_t> compute_tags(Transaction& transaction, const wire::ImageIdent
 
 void record_change(Transaction& transaction, const wire::ImageIdentifiers& image, const std::string& key_digest,
                    uint64_t message_id) {
-  auto& changes = *transaction.get_state().mutable_recent_changes();
+  auto& changes = *transaction.get_mutable_state().mutable_recent_changes();
   // One message has one entry, so that its parts do not displace each other's changes.
   if (message_id == 0 || changes.empty() || changes.rbegin()->message_id() != message_id) {
     changes.Add()->set_message_id(message_id);
@@ -55,26 +51,8 @@ void record_change(Transaction& transaction, const wire::ImageIdentifiers& image
   forget_old_changes(transaction);
 }
 
-void record_request_change(Transaction& transaction, const std::string& id, uint64_t message_id) {
-  if (const Result<wire::SpooledRequest> stored = load_request(transaction, id); stored.is_ok()) {
-    record_change(transaction, stored->origin().identifiers(), stored->key_digest(), message_id);
-  }
-}
-
-void record_picture_erasure(Transaction& transaction, const std::string& acquisition_time) {
-  if (auto& changes = *transaction.get_state().mutable_recent_changes(); !changes.empty()) {
-    auto& tags = *changes.rbegin()->mutable_tags();
-    for (const uint32_t tag :
-         {compute_tag(transaction, "time", acquisition_time), compute_tag(transaction, "time", kAnyTime)}) {
-      if (std::ranges::count(tags, tag) == 0) {
-        tags.Add(tag);
-      }
-    }
-  }
-}
-
 void forget_old_changes(Transaction& transaction) {
-  wire::SpoolState& state = transaction.get_state();
+  wire::SpoolState& state = transaction.get_mutable_state();
   auto& changes = *state.mutable_recent_changes();
   while (changes.size() > kMaxChangeCount ||
          (!changes.empty() && changes[0].clock_us() + to_microseconds(kMaxChangeAge) < state.clock_us())) {
@@ -84,31 +62,20 @@ void forget_old_changes(Transaction& transaction) {
 }
 
 Status check_change_order(Transaction& transaction, const wire::ImageIdentifiers& image, const std::string& key_digest,
-                          const std::optional<Receipt>& receipt) {
-  if (!receipt) {
+                          const MessageOrder& order) {
+  if (!order.receipt_number) {
     return {};
   }
   const wire::SpoolState& state = transaction.get_state();
-  const uint64_t receipt_number = receipt->position.event_count;
-  const bool is_abandoned = receipt->is_abandoned();
-  if (is_abandoned && state.erasure_number() > receipt_number) {
+  if (order.is_abandoned && order.may_precede(state.erasure_number(), 0)) {
     return Error{ErrorCode::kUnavailable, "the sender has closed the connection, and the scan may have been erased"};
   }
-  if (!is_abandoned && !receipt->is_delayed(state.clock_us())) {
-    return {};
-  }
-  std::set<uint32_t> tags = compute_tags(transaction, image, key_digest);
-  if (!image.sop_instance_uid().empty() && !image.is_anonymized()) {
-    const std::string& time = image.acquisition_time();
-    tags.insert(
-        {compute_tag(transaction, "time", time.empty() ? kAnyTime : time), compute_tag(transaction, "time", "")});
-  }
+  const std::set<uint32_t> tags = compute_tags(transaction, image, key_digest);
   const auto is_later_change = [&](const wire::RecentChange& change) {
-    return change.event_number() > receipt_number &&
-           (receipt->message_id == 0 || change.message_id() != receipt->message_id) &&
+    return order.may_precede(change.event_number(), change.message_id()) &&
            std::ranges::any_of(change.tags(), [&](uint32_t tag) { return tags.contains(tag); });
   };
-  if ((!tags.empty() && state.forgotten_change_number() > receipt_number) ||
+  if ((!tags.empty() && order.may_precede(state.forgotten_change_number(), 0)) ||
       std::ranges::any_of(state.recent_changes(), is_later_change)) {
     return Error{ErrorCode::kUnavailable, "the scan may have been withdrawn since this message began"};
   }

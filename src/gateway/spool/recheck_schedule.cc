@@ -49,7 +49,7 @@ wire::RecheckSchedule create_schedule(Transaction& transaction, std::span<const 
   wire::RecheckSchedule schedule;
   schedule.set_spool_id(transaction.get_state().spool_id());
   schedule.set_timeline_id(transaction.get_state().timeline_id());
-  schedule.set_start_clock_us(int64_t(transaction.get_clock_us()));
+  schedule.set_start_clock_us(int64_t(transaction.get_stable_clock_us()));
   for (const RecheckPass& pass : passes) {
     schedule.add_cursors()->set_clock_us(schedule.start_clock_us() - pass.duration_us);
   }
@@ -60,12 +60,13 @@ wire::RecheckSchedule create_schedule(Transaction& transaction, std::span<const 
 void send_pass_query(Transaction& transaction, const RecheckPass& pass, const RecheckCursor& cursor, SqlRows& rows) {
   const std::string after_id = std::max(cursor.request_id(), std::string(1, '\0'));
   if (pass.kind == PassKind::kAge) {
-    // A later transaction may have the same clock, so the upper bound is strict. Negative times are bound as such.
+    // A later transaction may have the stable clock, so the upper bound is strict. Negative times are bound as such.
     transaction.send_query(
         rows,
         "SELECT id, retention_start_us FROM requests WHERE retention_start_us >= ?1 AND retention_start_us < ?2 "
         "AND (retention_start_us > ?1 OR id > ?3) ORDER BY retention_start_us, id LIMIT ?4",
-        {uint64_t(cursor.clock_us()), transaction.get_clock_us() - pass.duration_us, after_id, kRecheckBatchSize});
+        {uint64_t(cursor.clock_us()), transaction.get_stable_clock_us() - pass.duration_us, after_id,
+         kRecheckBatchSize});
   } else if (pass.kind == PassKind::kAllRequests) {
     transaction.send_query(rows, "SELECT id FROM requests WHERE id > ?1 ORDER BY id LIMIT ?2",
                            {after_id, kRecheckBatchSize});
@@ -115,7 +116,7 @@ void load_entries(Transaction& transaction, const RecheckPass& pass, std::vector
 
 Result<RecheckBatch> RecheckSchedule::claim_batch() {
   const std::vector<RecheckPass> passes = list_passes(interval_);
-  return database_.run_write([&](Transaction& transaction) -> Result<RecheckBatch> {
+  return database_.run_concurrent({std::string(kScheduleKind)}, [&](Transaction& transaction) -> Result<RecheckBatch> {
     const auto now_us = int64_t(transaction.get_clock_us());
     wire::RecheckSchedule schedule = load_schedule(transaction);
     const std::string loaded_schedule = schedule.SerializeAsString();
@@ -168,7 +169,7 @@ Result<RecheckBatch> RecheckSchedule::claim_batch() {
 }
 
 Status RecheckSchedule::finish_batch(const RecheckBatch& batch, size_t entry_count) {
-  return database_.run_write([&](Transaction& transaction) {
+  return database_.run_concurrent({std::string(kScheduleKind)}, [&](Transaction& transaction) {
     wire::RecheckSchedule schedule = load_schedule(transaction);
     if (batch.pass_index >= size_t(schedule.cursors_size())) {
       return Status();

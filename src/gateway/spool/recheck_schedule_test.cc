@@ -28,7 +28,7 @@ class RecheckScheduleTest : public testing::SpoolFixture {
       NewRequest request = create_request({.delivery_context = "context"});
       request.record.interface = Interface::kDicom;
       request.origin.mutable_identifiers()->set_sop_instance_uid(request.record.id.to_hex());
-      ids.push_back(spool_->add_request(request)->record.id);
+      ids.push_back(spool_->get_admission().add_request(request)->record.id);
     }
     return ids;
   }

@@ -1,22 +1,13 @@
 #include "gateway/spool/recheck_state.h"
 
-#include "gateway/spool/identifier_index.h"
-#include "gateway/spool/request_rows.h"
-#include "gateway/spool/restored_reports.h"
+#include "gateway/spool/request_changes.h"
 
 namespace twinfer::gateway {
 namespace {
 
-constexpr std::array kRecheckMarks = {RecheckMark::kOrphaned, RecheckMark::kMisfiled, RecheckMark::kUnchecked};
 // Bound the time for which one transaction delays the others.
 constexpr size_t kMarkedRecordBatchSize = 32;
 constexpr size_t kMarkedIdBatchSize = 1024;
-
-bool has_mark(const wire::RecheckState& state, RecheckMark mark) {
-  return mark == RecheckMark::kOrphaned   ? state.is_orphaned()
-         : mark == RecheckMark::kMisfiled ? state.alert() != wire::RecheckState::ALERT_NONE
-                                          : !state.error_message().empty();
-}
 
 std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark mark, const std::string& after_id,
                                          size_t max_count) {
@@ -32,24 +23,13 @@ bool needs_recheck(const wire::SpooledRequest& stored) {
 }
 
 std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, std::span<const std::string> ids) {
-  std::vector<SqlRows> rows(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    transaction.send_query(rows[index], "SELECT record FROM requests WHERE id = ?1", {ids[index]});
-  }
-  transaction.receive_rows();
   std::vector<RecheckedRequest> requests;
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const Result<RequestId> id = RequestId::parse_bytes(ids[index]);
-    Result<wire::SpooledRequest> stored =
-        open_request(transaction, ids[index], rows[index].empty() ? "" : rows[index][0][0].bytes);
-    if (!id.is_ok() || !stored.is_ok()) {
-      continue;
-    }
-    stored->set_report_reference(find_report_reference(transaction, ids[index], *stored));
-    stored->clear_logits_fixed_point();
-    stored->clear_varint_logits();
-    if (needs_recheck(*stored)) {
-      requests.push_back({*id, *std::move(stored)});
+  for (const RequestRow& row : load_rows(transaction, ids)) {
+    if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
+      wire::SpooledRequest stored = copy_without_result(transaction, row);
+      if (needs_recheck(stored)) {
+        requests.push_back({*id, std::move(stored)});
+      }
     }
   }
   return requests;
@@ -75,40 +55,21 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
   if (!is_checked_soon && state.SerializeAsString() == request.stored.recheck().SerializeAsString()) {
     return {};
   }
-  const std::string id = request.id.to_bytes();
-  const Status status = database.run_write([&](Transaction& transaction) {
-    Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  const Status status = database.run_concurrent({}, [&](Transaction& transaction) {
+    std::optional<RequestRow> row = lock_row(transaction, request.id.to_bytes());
     // The request may have expired or been erased.
-    if (!stored.is_ok() || (!is_checked_soon && stored->recheck().revision() != request.stored.recheck().revision())) {
-      return Status();
+    if (row && row->stored &&
+        (is_checked_soon || row->stored->recheck().revision() == request.stored.recheck().revision())) {
+      wire::SpooledRequest& stored = *row->stored;
+      state.set_revision(stored.recheck().revision() + 1);
+      *stored.mutable_recheck() = state;
+      stored.set_is_withdrawn(stored.is_withdrawn() || withdraws_report);
+      save_row(transaction, *row);
     }
-    const size_t previous_size = stored->ByteSizeLong();
-    state.set_revision(stored->recheck().revision() + 1);
-    *stored->mutable_recheck() = state;
-    stored->set_is_withdrawn(stored->is_withdrawn() || withdraws_report);
-    update_request(transaction, id, *stored, previous_size);
-    for (const RecheckMark mark : kRecheckMarks) {
-      transaction.execute_statement("DELETE FROM identifiers WHERE digest = ?1 AND id = ?2",
-                                    {compute_mark_digest(transaction, mark), id});
-    }
-    index_recheck_marks(transaction, id, state);
     return Status();
   });
   *request.stored.mutable_recheck() = std::move(state);
   return status;
-}
-
-std::string compute_mark_digest(Transaction& transaction, RecheckMark mark) {
-  return compute_identifier_digest(transaction, IdentifierKind::kRecheckMark, std::to_string(int(mark)));
-}
-
-void index_recheck_marks(Transaction& transaction, const std::string& id, const wire::RecheckState& state) {
-  for (const RecheckMark mark : kRecheckMarks) {
-    if (has_mark(state, mark)) {
-      transaction.execute_statement("INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING",
-                                    {compute_mark_digest(transaction, mark), id});
-    }
-  }
 }
 
 RecheckCounts count_recheck_marks(Transaction& transaction) {

@@ -2,16 +2,10 @@
 // `identifiers` find the requests with a mark, so both expire and are erased with the request.
 #pragma once
 
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/spool_database.h"
 
 namespace twinfer::gateway {
-
-// The values are part of the stored digests.
-enum class RecheckMark : uint8_t {
-  kOrphaned = 0,  // The PACS lacks the image under the request's study and patient.
-  kMisfiled = 1,  // The state has an alert.
-  kUnchecked = 2  // The last recheck has failed.
-};
 
 struct RecheckedRequest {
   RequestId id;
@@ -38,10 +32,6 @@ Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& databas
 Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, wire::RecheckState state,
                            bool withdraws_report = false);
 
-// The key of the mark's rows in the table `identifiers`.
-std::string compute_mark_digest(Transaction& transaction, RecheckMark mark);
-// For a request that enters the spool.
-void index_recheck_marks(Transaction& transaction, const std::string& id, const wire::RecheckState& state);
 RecheckCounts count_recheck_marks(Transaction& transaction);
 // The first ones above `after_id`, by request id.
 Result<std::vector<RecheckedRequest>> list_marked_requests(SpoolDatabase& database, RecheckMark mark,

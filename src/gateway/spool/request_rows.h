@@ -1,35 +1,75 @@
-// The rows of one request, in the tables requests, pending, queues and inputs.
+// The rows of one request, in the tables requests, pending, inputs, reports and previews, as one value.
+//
+// An operation loads a RequestRow, changes it in memory, and saves it. Saving writes what differs, and derives the
+// counters, the queues and the indexes from that difference.
 //
 // A request's encrypted record is authoritative. The other columns only find it, so a damaged column can hide a
 // request or fail it, but cannot change its result.
 #pragma once
 
-#include "gateway/spool/report_queue.h"
+#include "gateway/reconciliation/report_state.h"
+#include "gateway/spool/queue_table.h"
 
 namespace twinfer::gateway {
 
 // What a request counts against the spool's limit besides its record: its other columns and index entries.
 inline constexpr int64_t kRowOverheadBytes = 320;
+// The accepting gateway hears of its own outcomes without polling, so it gets the first chance.
+inline constexpr Duration kAcceptorPreference = std::chrono::seconds(1);
+// From this many refusals a report counts as refused, which raises an alert.
+inline constexpr uint32_t kAlertRefusalCount = 5;
+inline constexpr uint64_t kLaneCount = 2 * kPriorities.size();
 
-// The pending requests of one priority, version and sender wait in one queue, in the order of their acceptance.
-struct QueueKey {
-  uint64_t priority = 0;
-  std::string version_id;
-  std::string sender;  // A keyed digest.
-  // Not stored. For slots, the requests that are older than the latency target are a queue of their own.
-  bool is_late = false;
+// Reports are sent in the order of their lanes.
+inline uint64_t get_lane(Priority priority, bool is_retry) { return 2 * uint64_t(priority) + uint64_t(is_retry); }
+// No report of the lane is due earlier.
+uint64_t get_min_due_us(const Transaction& transaction, uint64_t lane);
 
-  Priority get_priority() const { return Priority(std::min<uint64_t>(priority, kPriorities.size() - 1)); }
-  auto operator<=>(const QueueKey&) const = default;
+struct PendingColumns {
+  QueueKey queue;
+  uint64_t byte_count = 0;  // Of the input.
+  uint64_t deadline_us = 0;
+  uint64_t lease_token = 0;
+  uint64_t due_us = 0;
+
+  bool operator==(const PendingColumns&) const = default;
 };
 
-struct Queue {
-  QueueKey key;
-  uint64_t request_count = 0;  // Including leased ones.
-  uint64_t byte_count = 0;
+struct ReportColumns {
+  std::optional<uint64_t> lane;  // Only in ReportState::kQueued.
+  std::optional<HoldCause> hold_cause;
+  uint64_t lease_token = 0;
+  uint64_t due_us = 0;
+  uint64_t refusal_count = 0;
+  std::string last_error;
+
+  bool operator==(const ReportColumns&) const = default;
 };
 
-// Everything that the spool holds about a request.
+// What an operation may change. It may remove `pending` and `report`, but not add them.
+struct RowValues {
+  std::optional<wire::SpooledRequest> stored;  // Absent if the record is damaged.
+  std::optional<PendingColumns> pending;
+  std::optional<ReportColumns> report;  // While it is undelivered.
+  bool has_ended = false;
+};
+
+struct RequestRow : RowValues {
+  std::string id;
+  uint64_t event_number = 0;                    // Of its acceptance.
+  std::optional<std::string> delivery_context;  // Absent without a report, or if it is damaged.
+  bool has_preview = false;
+  // As last loaded or saved.
+  RowValues saved;
+  int64_t record_bytes = 0;  // 0 if damage has removed the row of the table `requests`.
+  int64_t report_bytes = 0;  // Of the delivery context and the preview.
+
+  ReportState get_report_state() const;
+  // Empty if the record is damaged.
+  const wire::ImageIdentifiers& get_image() const;
+};
+
+// Everything that the spool holds about a request that is inserted or moved.
 struct RequestContents {
   std::string id;
   wire::SpooledRequest stored;
@@ -40,57 +80,44 @@ struct RequestContents {
   std::optional<HoldCause> hold_cause;
 };
 
-using Logits = std::vector<int64_t>;  // Empty for a result that is out of range.
-
-// The accepting gateway hears of its own outcomes without polling, so it gets the first chance.
-inline constexpr Duration kAcceptorPreference = std::chrono::seconds(1);
-
+// In the order of `ids`, without the unknown ones. One round trip.
+std::vector<RequestRow> load_rows(Transaction& transaction, std::span<const std::string> ids);
+std::optional<RequestRow> load_row(Transaction& transaction, const std::string& id);
+// A concurrent transaction may save only the rows that it has locked, here or with get_claim_condition(). It may call
+// these two once, before any claim, so that no two transactions wait for each other.
+std::vector<RequestRow> lock_rows(Transaction& transaction, const std::set<std::string>& ids);
+std::optional<RequestRow> lock_row(Transaction& transaction, const std::string& id);
+void save_row(Transaction& transaction, RequestRow& row);
+void delete_row(Transaction& transaction, RequestRow& row);
 // For kAcceptorPreference, only the gateway with `acceptor_token` can claim a pending request. 0 stands for any
 // gateway.
-void insert_request(Transaction& transaction, const RequestContents& contents, uint64_t acceptor_token);
+void insert_request(Transaction& transaction, const RequestContents& contents, uint64_t acceptor_token = 0);
 // In place of a request whose record is lost, so that its id gets an error that names the damage.
 void insert_lost_request(Transaction& transaction, const std::string& id);
 bool is_lost_record(const SpoolKey& key, const std::string& id, std::string_view sealed);
-// `previous_size` is the ByteSizeLong() of `stored` before its changes.
-void update_request(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
-                    size_t previous_size);
-// Moves a pending request, or its undelivered report, to the higher `priority`. `timeout` counts from now.
-void raise_priority(Transaction& transaction, const std::string& id, Priority priority, Duration timeout);
-struct Outcome {
-  std::string request_id;
-  Result<Logits> result;
-  Lease lease;                      // If not null, the outcome is discarded unless this is valid.
-  wire::EvaluationHistory history;  // Of this lease.
-};
-// Deletes the inputs, and stores each outcome unless its request has one. Returns the records of those stored.
-std::vector<RequestRecord> end_requests(Transaction& transaction, std::span<const Outcome> outcomes);
-// Returns a request without an outcome to its queue, and adds the history of `lease` to its own.
-void release_request(Transaction& transaction, const Lease& lease, const wire::EvaluationHistory& history);
-// Lets an ended request expire. Its record must get the same time.
-void start_retention(Transaction& transaction, const std::string& id);
-uint64_t get_retention_start_us(const Transaction& transaction);
-// Returns only requests whose records confirm the expiry, and repairs the column retention_start_us of the others.
-// Requires a clock above `retention_us`.
-std::vector<std::string> list_expired_requests(Transaction& transaction, uint64_t retention_us, uint64_t max_count);
-// Deletes every row of a request that has ended and has no undelivered report.
-void delete_requests(Transaction& transaction, std::span<const std::string> ids);
 
-// kNotFound if there is no such row, and kDataLoss if it is damaged.
-Result<wire::SpooledRequest> load_request(Transaction& transaction, const std::string& id);
-Result<wire::SpooledRequest> open_request(Transaction& transaction, const std::string& id, std::string_view sealed);
+// In the order of `ids`, in one round trip. Absent for a missing or damaged input.
+std::vector<std::optional<std::string>> load_inputs(Transaction& transaction, std::span<const std::string> ids);
+// Empty if there is none, or if it is damaged.
+std::string load_preview(Transaction& transaction, const RequestRow& row);
+
+// The ids above `after_id` of the requests whose row in the table `reports` meets `condition`, in ascending order.
+std::vector<std::string> list_report_ids(Transaction& transaction, std::string_view condition,
+                                         const std::string& after_id, size_t max_count);
+// The ids of the first requests whose event numbers are above `after_number`, in the order of those numbers.
+std::vector<std::string> list_request_ids(Transaction& transaction, uint64_t after_number, size_t max_count);
+
+Error make_damage_error(const std::string& id);
+// kDataLoss if the record or its version is damaged.
 Result<RequestRecord> convert_request(Transaction& transaction, const std::string& id,
-                                      const Result<wire::SpooledRequest>& stored);
+                                      const std::optional<wire::SpooledRequest>& stored);
+// The same, and kNotFound if there is no such request.
+Result<RequestRecord> read_request(Transaction& transaction, const std::string& id);
 
+// At least 1, since a reader cannot tell 0 from NULL.
+inline uint64_t get_retention_start_us(const Transaction& transaction) {
+  return std::max<uint64_t>(transaction.get_clock_us(), 1);
+}
 bool has_unindexed_requests(Transaction& transaction);
-
-// What the outputs add to the record of a request that succeeds. 0 for a null `version`.
-uint64_t get_result_bytes(const std::shared_ptr<const model::ModelVersion>& version);
-
-QueueKey get_queue_key(Transaction& transaction, const wire::SpooledRequest& stored);
-std::vector<Queue> list_queues(Transaction& transaction);
-// Of the oldest pending request, or zero.
-ByPriority<Duration> read_oldest_ages(Transaction& transaction);
-// Counts the pending requests again, and fails those that a damaged row has removed from their queue.
-void rebuild_queues(Transaction& transaction);
 
 }  // namespace twinfer::gateway

@@ -3,11 +3,9 @@
 #include <set>
 
 #include "gateway/core/image_identifiers.h"
+#include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/recent_changes.h"
-#include "gateway/spool/request_rows.h"
-#include "gateway/spool/resend_rule.h"
-#include "gateway/spool/restored_reports.h"
-#include "gateway/spool/same_acquisition.h"
+#include "gateway/spool/request_changes.h"
 #include "gateway/spool/tombstone_effects.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -15,34 +13,8 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kBatchSize = 32;
-constexpr size_t kCopyCandidateBatchSize = 256;
-
-constexpr const char* kMatchQuery =
-    "SELECT requests.record, exclusions.record, pending.due_us, context IS NOT NULL, hold_cause, refusal_count, "
-    "last_error, requests.number FROM (SELECT 1) AS one LEFT JOIN requests ON requests.id = ?1 "
-    "LEFT JOIN exclusions ON exclusions.id = ?1 LEFT JOIN pending ON pending.request_id = ?1 "
-    "LEFT JOIN reports ON reports.request_id = ?1";
-enum MatchColumn {
-  kMatchRecord,
-  kExclusion,
-  kMatchDueTime,
-  kMatchHasReport,
-  kHoldCause,
-  kRefusalCount,
-  kLastError,
-  kEventNumber
-};
-
-template <typename Id, typename Operation>
-Status write_in_batches(SpoolDatabase& database, std::span<const Id> ids, const Operation& process_batch) {
-  for (size_t start = 0; start < ids.size(); start += kBatchSize) {
-    TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
-      process_batch(transaction, ids.subspan(start, std::min(kBatchSize, ids.size() - start)));
-      return Status();
-    }));
-  }
-  return {};
-}
+// For each study, UID and input. A device may give all its images one UID, and a phantom's image may recur.
+constexpr size_t kMaxCopyCount = 256;
 
 // Any other reading of unconverted bytes than that of normalize_identifier() could select another patient.
 std::set<std::string> list_searched_forms(const std::string& value) {
@@ -51,53 +23,44 @@ std::set<std::string> list_searched_forms(const std::string& value) {
   return forms;
 }
 
-FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow& row) {
-  Result<wire::SpooledRequest> stored = open_request(transaction, id.to_bytes(), row[kMatchRecord].bytes);
-  FoundRequest request = {.id = id,
-                          .is_damaged = !stored.is_ok(),
-                          .is_leased = row[kMatchDueTime].integer > transaction.get_clock_us(),
-                          .event_number = row[kEventNumber].integer};
-  if (stored.is_ok()) {
-    stored->set_report_reference(find_report_reference(transaction, id.to_bytes(), *stored));
-    stored->clear_logits_fixed_point();
-    stored->clear_varint_logits();
-    stored->clear_is_out_of_range();
-    request.stored = *stored;
-    const auto version = transaction.read_version(stored->version_id());
-    request.model_name = version != nullptr ? version->manifest.name : "";
-  }
-  if (row[kMatchHasReport].integer != 0) {
-    request.report = {row[kHoldCause].integer != 0 ? std::optional(HoldCause(row[kHoldCause].integer)) : std::nullopt,
-                      row[kRefusalCount].integer, row[kLastError].bytes};
-  }
-  return request;
-}
-
 // A damaged record matches every issuer.
 void add_matches(Transaction& transaction, std::span<const std::string> ids, const std::optional<std::string>& issuer,
                  SearchResult& result) {
-  std::vector<SqlRows> rows(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    transaction.send_query(rows[index], kMatchQuery, {ids[index]});
-  }
-  transaction.receive_rows();
   const std::set<std::string> issuers = list_searched_forms(issuer.value_or(""));
   const auto has_issuer = [&](const wire::ImageIdentifiers& image) {
     return !issuer || issuers.contains(image.issuer_of_patient_id());
   };
-  for (size_t index = 0; index < ids.size() && !rows[index].empty(); ++index) {
-    const SqlRow& row = rows[index][0];
-    if (const Result<RequestId> id = RequestId::parse_bytes(ids[index]);
-        id.is_ok() && !row[kMatchRecord].bytes.empty()) {
-      FoundRequest request = convert_match(transaction, *id, row);
-      if (request.is_damaged || has_issuer(request.stored.origin().identifiers())) {
-        result.requests.push_back(std::move(request));
-      }
-    } else if (auto exclusion = open_exclusion(transaction, ids[index], row[kExclusion].bytes);
-               exclusion && has_issuer(exclusion->identifiers())) {
-      result.exclusions[ids[index]] = *std::move(exclusion);
+  for (const RequestRow& row : load_rows(transaction, ids)) {
+    if (const Result<RequestId> id = RequestId::parse_bytes(row.id);
+        id.is_ok() && (!row.stored || has_issuer(row.get_image()))) {
+      const auto version = row.stored ? transaction.read_version(row.stored->version_id()) : nullptr;
+      result.requests.push_back({.id = *id,
+                                 .is_damaged = !row.stored,
+                                 .stored = copy_without_result(transaction, row),
+                                 .model_name = version != nullptr ? version->manifest.name : "",
+                                 .is_leased = row.pending && row.pending->due_us > transaction.get_clock_us(),
+                                 .report = row.report,
+                                 .event_number = row.event_number});
     }
   }
+  const std::vector<std::optional<wire::Exclusion>> exclusions = load_exclusions(transaction, ids);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (const auto& exclusion = exclusions[index];
+        exclusion && exclusion->submission_count() > 0 && has_issuer(exclusion->identifiers())) {
+      result.exclusions[ids[index]] = *exclusion;
+    }
+  }
+}
+
+Result<SearchResult> load_matches(SpoolDatabase& database, std::span<const std::string> ids) {
+  SearchResult result;
+  for (size_t start = 0; start < ids.size(); start += kBatchSize) {
+    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+      add_matches(transaction, ids.subspan(start, std::min(kBatchSize, ids.size() - start)), {}, result);
+      return Status();
+    }));
+  }
+  return result;
 }
 
 // The ids that some requests name as other versions of their images.
@@ -128,9 +91,7 @@ Status add_superseded_requests(SpoolDatabase& database, SearchResult& result) {
     std::vector<std::string> ids;
     std::ranges::set_union(references.superseded_ids, references.similar_ids, std::back_inserter(ids));
     std::erase_if(ids, [&](const std::string& id) { return known_ids.contains(id); });
-    SearchResult candidates;
-    TWINFER_RETURN_IF_ERROR(write_in_batches<std::string>(
-        database, ids, [&](Transaction& transaction, auto batch) { add_matches(transaction, batch, {}, candidates); }));
+    TWINFER_ASSIGN_OR_RETURN(const SearchResult candidates, load_matches(database, ids));
     std::ranges::copy_if(candidates.requests, std::back_inserter(result.requests),
                          [&](const FoundRequest& request) { return references.is_predecessor(request); });
   }
@@ -147,9 +108,7 @@ Status add_invalidated_requests(SpoolDatabase& database, SearchResult& result) {
   }
   std::vector<std::string> ids;
   std::ranges::set_union(withdrawn_ids, held_ids, std::back_inserter(ids));
-  SearchResult originals;
-  TWINFER_RETURN_IF_ERROR(write_in_batches<std::string>(
-      database, ids, [&](Transaction& transaction, auto batch) { add_matches(transaction, batch, {}, originals); }));
+  TWINFER_ASSIGN_OR_RETURN(SearchResult originals, load_matches(database, ids));
   std::erase_if(originals.requests, [&](const FoundRequest& request) {
     const bool is_withdrawn = withdrawn_ids.contains(request.id.to_bytes());
     if (is_withdrawn || request.stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED) {
@@ -167,149 +126,45 @@ Status add_invalidated_requests(SpoolDatabase& database, SearchResult& result) {
   return {};
 }
 
-// An entry of the table `identifiers`. Absent: all requests.
-using CandidateKey = std::optional<std::pair<IdentifierKind, std::string>>;
-
-std::vector<std::string> list_copy_candidate_ids(Transaction& transaction, const CandidateKey& key,
-                                                 const std::string& after_id) {
-  if (key) {
-    return list_indexed_ids(transaction, key->first, key->second, after_id, kCopyCandidateBatchSize);
+// `image` is that of a match, and `input_checksum` is empty for an exclusion.
+Status add_other_patients_copies(SpoolDatabase& database, const wire::ImageIdentifiers& image,
+                                 const std::set<std::string>& uids, const std::string& input_checksum,
+                                 SearchResult& result) {
+  if (image.is_anonymized() || image.sop_instance_uid().empty()) {
+    return {};
   }
-  std::vector<std::string> ids;
-  for (const SqlRow& row : transaction.query_rows("SELECT id FROM requests WHERE id > ?1 ORDER BY id LIMIT ?2",
-                                                  {after_id, kCopyCandidateBatchSize})) {
-    ids.push_back(row[0].bytes);
-  }
-  return ids;
-}
-
-// The id, the record and the event number of those of `ids` whose reports are held or have left the spool.
-SqlRows list_unqueued_requests(Transaction& transaction, std::span<const std::string> ids) {
-  std::vector<SqlRows> results(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    transaction.send_query(results[index],
-                           "SELECT id, record, number FROM requests LEFT JOIN reports ON request_id = id "
-                           "WHERE id = ?1 AND (request_id IS NULL OR hold_cause IS NOT NULL)",
-                           {ids[index]});
-  }
-  transaction.receive_rows();
-  SqlRows rows;
-  for (SqlRows& result : results) {
-    std::ranges::move(result, std::back_inserter(rows));
-  }
-  return rows;
-}
-
-// A picture without an acquisition time is compared with every request.
-std::set<CandidateKey> list_candidate_keys(const std::string& acquisition_time, const std::string& input_checksum) {
-  if (acquisition_time.empty()) {
-    return {std::nullopt};
-  }
-  using enum IdentifierKind;
-  return {std::pair(kAcquisitionTime, acquisition_time), std::pair(kAcquisitionTime, ""),
-          std::pair(kFormerAcquisitionTime, acquisition_time), std::pair(kFormerAcquisitionTime, ""),
-          std::pair(kFormerAcquisitionTime, input_checksum)};
-}
-
-// Calls `compare_candidate` with each row of list_unqueued_requests() that a key selects, and with that key's value.
-template <typename Pictures, typename Operation>
-Status compare_candidates(SpoolDatabase& database, const std::map<CandidateKey, Pictures>& pictures_by_key,
-                          const Operation& compare_candidate) {
-  for (const auto& entry : pictures_by_key) {
-    std::vector<std::string> ids;
-    do {
-      TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
-        ids = list_copy_candidate_ids(transaction, entry.first, ids.empty() ? std::string(1, '\0') : ids.back());
-        for (const SqlRow& row : list_unqueued_requests(transaction, ids)) {
-          compare_candidate(transaction, row, entry.second);
-        }
-        return Status();
-      }));
-    } while (ids.size() == kCopyCandidateBatchSize);
-  }
-  return {};
-}
-
-Status add_originals_of_refused_pictures(SpoolDatabase& database, SearchResult& result) {
-  struct ComparedPicture {
-    const wire::Exclusion& exclusion;
-    const wire::RefusedPicture& picture;
-    PictureSketch sketch;
-  };
-  std::map<CandidateKey, std::vector<ComparedPicture>> pictures_by_key;
-  for (const auto& [id, exclusion] : result.exclusions) {
-    for (const wire::RefusedPicture& picture : exclusion.pictures()) {
-      const PictureSketch sketch = parse_sketch(picture);
-      for (const CandidateKey& key : list_candidate_keys(picture.acquisition_time(), "")) {
-        pictures_by_key[key].push_back({exclusion, picture, sketch});
+  return database.run_read([&](Transaction& transaction) {
+    std::vector<std::string> ids =
+        list_indexed_ids(transaction, IdentifierKind::kInputChecksum, input_checksum, "", kMaxCopyCount);
+    std::ranges::move(
+        list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid(), "", kMaxCopyCount),
+        std::back_inserter(ids));
+    std::ranges::move(list_instance_ids(transaction, uids, transaction.list_model_names(), kMaxCopyCount),
+                      std::back_inserter(ids));
+    for (const RequestRow& row : load_rows(transaction, ids)) {
+      if (const Result<RequestId> id = RequestId::parse_bytes(row.id);
+          id.is_ok() && row.stored && !row.get_image().is_anonymized() && has_other_patient(row.get_image(), image)) {
+        result.kept_copy_ids.insert(*id);
       }
     }
-  }
-  return compare_candidates(
-      database, pictures_by_key, [&](Transaction& transaction, const SqlRow& row, const auto& pictures) {
-        const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes);
-        const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
-        if (id.is_ok() && stored.is_ok() && std::ranges::any_of(pictures, [&](const ComparedPicture& refused) {
-              return is_original_of_refused_picture(transaction, *stored, refused.exclusion, refused.picture,
-                                                    refused.sketch);
-            })) {
-          result.kept_copy_ids.insert(*id);
-        }
-      });
+    return Status();
+  });
 }
 
-bool has_rejected_report(const wire::SpooledRequest& stored) {
-  return stored.superseding_id().empty() && (stored.report_outcome() == wire::REPORT_OUTCOME_DROPPED ||
-                                             stored.report_outcome() == wire::REPORT_OUTCOME_CANCELLED);
-}
-
-Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) {
-  std::set<std::string> known_ids;
-  std::map<CandidateKey, std::vector<const FoundRequest*>> requests_by_key;
+Status add_related_requests(SpoolDatabase& database, SearchResult& result) {
+  TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, result));
   for (const FoundRequest& request : result.requests) {
-    known_ids.insert(request.id.to_bytes());
     const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
-    if (request.stored.instance_digest().empty() || image.is_anonymized()) {
-      continue;
-    }
-    for (const CandidateKey& key : list_candidate_keys(image.acquisition_time(), request.stored.input_checksum())) {
-      requests_by_key[key].push_back(&request);
-    }
+    TWINFER_RETURN_IF_ERROR(add_other_patients_copies(database, image, {image.sop_instance_uid()},
+                                                      request.stored.input_checksum(), result));
   }
-  SearchResult rejected;
-  std::map<const FoundRequest*, PictureSketch> sketches;
-  const auto compare_candidate = [&](Transaction& transaction, const SqlRow& row, const auto& requests) {
-    const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes);
-    const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
-    for (const FoundRequest* request : requests) {
-      if (!id.is_ok() || !stored.is_ok() || known_ids.contains(row[0].bytes)) {
-        return;
-      }
-      const auto [sketch, is_new] = sketches.try_emplace(request);
-      if (is_new) {
-        sketch->second = load_sketch(transaction, request->stored);
-      }
-      if (!is_other_patients_copy(request->stored, sketch->second, *stored)) {
-        continue;
-      }
-      SearchResult versions;  // The candidate, and the request that has its report now.
-      add_matches(transaction, std::array{row[0].bytes, find_last_version(transaction, row[0].bytes)}, {}, versions);
-      const bool is_rejected = row[2].integer < request->event_number && !versions.requests.empty() &&
-                               has_rejected_report(versions.requests.back().stored) &&
-                               versions.requests.back().stored.input_checksum() == stored->input_checksum();
-      for (const FoundRequest& version : versions.requests) {
-        result.kept_copy_ids.insert(version.id);
-        if (is_rejected && version.stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED &&
-            known_ids.insert(version.id.to_bytes()).second) {
-          rejected.requests.push_back(version);
-        }
-      }
-    }
-  };
-  TWINFER_RETURN_IF_ERROR(compare_candidates(database, requests_by_key, compare_candidate));
-  for (FoundRequest& request : rejected.requests) {
-    request.is_rejected_copy = true;
-    result.requests.push_back(std::move(request));
+  for (const auto& [id, exclusion] : result.exclusions) {
+    TWINFER_RETURN_IF_ERROR(
+        add_other_patients_copies(database, exclusion.identifiers(), list_excluded_uids(exclusion), "", result));
+  }
+  TWINFER_RETURN_IF_ERROR(add_invalidated_requests(database, result));
+  for (const FoundRequest& request : result.requests) {
+    result.kept_copy_ids.erase(request.id);
   }
   return {};
 }
@@ -407,7 +262,7 @@ Status SearchResult::check_single_patient() const {
       continue;
     }
     study_uids.insert(request.stored.origin().identifiers().study_instance_uid());
-    if (!request.is_damaged && !request.is_rejected_copy && !references.is_predecessor(request)) {
+    if (!request.is_damaged && !references.is_predecessor(request)) {
       images.push_back(&request.stored.origin().identifiers());
     }
   }
@@ -462,13 +317,7 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
     request.is_selected = true;
   }
   if (!selects_id) {
-    TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, result));
-    TWINFER_RETURN_IF_ERROR(add_other_patients_copies(database, result));
-    TWINFER_RETURN_IF_ERROR(add_invalidated_requests(database, result));
-    TWINFER_RETURN_IF_ERROR(add_originals_of_refused_pictures(database, result));
-    for (const FoundRequest& request : result.requests) {
-      result.kept_copy_ids.erase(request.id);
-    }
+    TWINFER_RETURN_IF_ERROR(add_related_requests(database, result));
   }
   std::ranges::stable_sort(result.requests, {},
                            [](const FoundRequest& request) { return request.stored.acceptance_time_us(); });
@@ -489,7 +338,6 @@ Status record_selector_change(SpoolDatabase& database, const RequestSelector& se
   }
   return database.run_write([&](Transaction& transaction) {
     record_change(transaction, image);
-    transaction.renew_leases();  // Stores the state.
     return Status();
   });
 }
@@ -535,10 +383,7 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
 }
 
 Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids) {
-  SearchResult matches;
-  TWINFER_RETURN_IF_ERROR(write_in_batches(database, ids, [&](Transaction& transaction, auto batch) {
-    add_matches(transaction, convert_to_row_ids(batch), {}, matches);
-  }));
+  TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, load_matches(database, convert_to_row_ids(ids)));
   std::vector<RequestId> missing_ids(ids.begin(), ids.end());
   for (const FoundRequest& request : matches.requests) {
     std::erase(missing_ids, request.id);

@@ -14,23 +14,15 @@ struct RequestSelector {
   std::optional<std::string> issuer;  // Of the patient ID. Absent: any.
 };
 
-struct UndeliveredReport {
-  std::optional<HoldCause> hold_cause;
-  uint64_t refusal_count = 0;
-  std::string last_error;
-};
-
 struct FoundRequest {
   RequestId id;
   bool is_damaged = false;      // `stored` is then empty.
   wire::SpooledRequest stored;  // Without its logits.
   std::string model_name;
   bool is_leased = false;
-  std::optional<UndeliveredReport> report;
+  std::optional<ReportColumns> report;
   uint64_t event_number = 0;  // Of its acceptance.
   bool is_selected = false;   // The selector matches it. Any other request may be that of another patient.
-  // Another patient's earlier copy of a match, whose report a person has dropped or cancelled.
-  bool is_rejected_copy = false;
   // Not selected itself, but withdrawn by the image of a matching exclusion, or superseded by such a request.
   bool is_corrected_by_exclusion = false;
 
@@ -38,14 +30,14 @@ struct FoundRequest {
 };
 
 struct SearchResult {
-  // Oldest first. Unless a request id is selected, also those that they supersede or correct with a nearly equal
-  // picture, which may name a wrong patient.
+  // Oldest first. Unless a request id is selected, also those that they supersede, which may name a wrong patient.
   std::vector<FoundRequest> requests;
   std::map<std::string, wire::Exclusion> exclusions;  // By id.
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
   std::string report_outage;
   uint64_t clock_us = 0;  // Of the search.
-  // The other copies of the matches: see same_acquisition.h. Their patients may be the right ones, so they are kept.
+  // Other patients' requests with a match's study, SOP instance UID or input. Those may be the right patients, so they are
+  // kept.
   std::set<RequestId> kept_copy_ids;
   std::vector<RequestId> orphaned_ids;  // Set for an erasure: the other requests with RecheckMark::kOrphaned.
   // `orphaned_ids` reflects the PACS's corrections that are older than this. Absent: no age is known.

@@ -1,6 +1,7 @@
 #include "gateway/spool/request_search.h"
 
 #include "base/file.h"
+#include "gateway/spool/exclusion_table.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -16,7 +17,7 @@ class RequestSearchTest : public testing::SpoolFixture {
     NewRequest request = create_request(options);
     request.origin.mutable_identifiers()->set_patient_id(patient_id);
     request.origin.mutable_identifiers()->set_issuer_of_patient_id(issuer);
-    return spool_->add_request(request)->record.id;
+    return spool_->get_admission().add_request(request)->record.id;
   }
   RequestId add_scan(const std::string& patient_id) { return add_scan(patient_id, {.delivery_context = patient_id}); }
 
@@ -44,9 +45,7 @@ TEST_F(RequestSearchTest, ErasureRemovesRequestsInEveryStateAndRestoresTheCounte
   deliver_reports();
   add_scan("erased");
   const RequestId held_id = add_scan("erased");
-  run_in_transaction([&](Transaction& transaction) {
-    ReportQueue::hold_report(transaction, held_id.to_bytes(), HoldCause::kPossibleCorrection);
-  });
+  hold_report(held_id);
   end_pending_requests();
   const LeasedReport leased_report = claim_report().value();
   for (size_t index = 0; index < 70; ++index) {  // Several batches.
@@ -59,6 +58,7 @@ TEST_F(RequestSearchTest, ErasureRemovesRequestsInEveryStateAndRestoresTheCounte
   erase_patient("erased");
   EXPECT_FALSE(store_outcome(running, compute_reference(running.record)));
   EXPECT_FALSE(*spool_->get_reports().start_delivery(leased_report, "reference"));
+  ASSERT_TRUE(spool_->run_maintenance().is_ok());  // Compacts the table `queues`.
   for (const char* table : {"requests", "pending", "inputs", "queues", "reports", "identifiers", "exclusions"}) {
     EXPECT_THAT(query_rows(fmt::format("SELECT 1 FROM {}", table)), IsEmpty()) << table;
   }
@@ -96,7 +96,7 @@ TEST_F(RequestSearchTest, UnconvertedPatientIdIsFoundAndReplayedInUtf8) {
     ResendKey key = create_request(options).resend_key;
     key.patient.emplace().set_patient_id(text);
     key.patient->set_issuer_of_patient_id(text);
-    EXPECT_TRUE(spool_->find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
+    EXPECT_TRUE(spool_->get_admission().find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
   }
   add_scan("é");
   EXPECT_THAT(find_patient("Ã©").requests, IsEmpty());  // Its Latin-1 bytes are those of "é" in UTF-8.
@@ -141,14 +141,9 @@ TEST_F(RequestSearchTest, RequestWithoutAnOriginIsReplayedForAnyPatientId) {
   const std::string id = add_scan("", options).to_bytes();
   ResendKey key = create_request(options).resend_key;
   key.patient.emplace().set_patient_id("4711");
-  EXPECT_FALSE(spool_->find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
-  run_in_transaction([&](Transaction& transaction) {
-    wire::SpooledRequest stored = *load_request(transaction, id);
-    const size_t previous_size = stored.ByteSizeLong();
-    stored.clear_origin();
-    update_request(transaction, id, stored, previous_size);
-  });
-  EXPECT_TRUE(spool_->find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
+  EXPECT_FALSE(spool_->get_admission().find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
+  change_record(id, [&](wire::SpooledRequest& stored) { stored.clear_origin(); });
+  EXPECT_TRUE(spool_->get_admission().find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
 }
 
 TEST_F(RequestSearchTest, RequestWithoutAPatientDigestBelongsToThePatientOfItsStudy) {
@@ -161,7 +156,7 @@ TEST_F(RequestSearchTest, RequestWithoutAPatientDigestBelongsToThePatientOfItsSt
     if (digest) {
       image.set_patient_digest(*digest);
     }
-    EXPECT_TRUE(spool_->add_request(request).is_ok());
+    EXPECT_TRUE(spool_->get_admission().add_request(request).is_ok());
     return find_requests(spool_->get_database(), {IdentifierKind::kStudyInstanceUid, study})
         ->check_single_patient()
         .is_ok();
@@ -184,16 +179,14 @@ TEST_F(RequestSearchTest, IndexAndExclusionsExpireWithTheResults) {
   ASSERT_EQ(find_patient("patient").exclusions.size(), 1);
   EXPECT_EQ(find_patient("patient").exclusions.begin()->second.submission_count(), 2);
   advance_clock(options_.retention + std::chrono::seconds(1));
-  EXPECT_EQ(spool_->run_maintenance()->used_bytes, 0);
+  EXPECT_EQ(count_stored_bytes(), 0);
   EXPECT_THAT(query_rows("SELECT id FROM identifiers UNION ALL SELECT id FROM exclusions"), IsEmpty());
 }
 
 TEST_F(RequestSearchTest, OnlyTheLastExclusionsAreKept) {
   add_exclusion("old");
-  run_in_transaction([](Transaction& transaction) {
-    transaction.get_state().set_exclusion_count(kMaxExclusionCount);
-    transaction.renew_leases();
-  });
+  run_in_transaction(
+      [](Transaction& transaction) { transaction.get_mutable_state().set_exclusion_count(kMaxExclusionCount); });
   add_exclusion("new");
   ASSERT_TRUE(spool_->run_maintenance().is_ok());
   EXPECT_EQ(find_patient("old").exclusions.size(), 0);
@@ -206,7 +199,8 @@ TEST_F(RequestSearchTest, HistoryKeepsTheFirstAndLastAttemptsOfAllLeases) {
     wire::EvaluationHistory history;
     history.set_attempt_count(1);
     history.add_attempts()->set_pair_id(pair_id);
-    ASSERT_TRUE(spool_->exchange_work({.released_leases = {{claim_requests().at(0).lease, history}}}).is_ok());
+    ASSERT_TRUE(
+        spool_->exchange_work({.ended_leases = {{claim_requests().at(0).lease, std::nullopt, history}}}).is_ok());
   }
   const wire::EvaluationHistory history = find_patient("patient").requests.at(0).stored.history();
   std::vector<uint32_t> pair_ids;
@@ -231,6 +225,7 @@ TEST_F(SqliteErasureTest, NoFileKeepsARecordOrAnIdentifierDigest) {
   for (size_t index = 0; index < kPatientCount; ++index) {
     add_scan(std::to_string(index));
   }
+  erase_patient("unknown");  // Zeroes every page, so that the later erasures visit only the written ones.
   collect_values();
   end_pending_requests();
   collect_values();

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "gateway/spool/request_rows.h"
+#include "gateway/spool/queue_table.h"
 
 namespace twinfer::gateway {
 

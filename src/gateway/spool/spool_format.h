@@ -1,9 +1,10 @@
-// Where a spool is, and its tables. See docs/formats.md.
+// Where a spool is, and its options. See docs/formats.md.
 #pragma once
 
 #include <filesystem>
 
 #include "base/event_loop.h"
+#include "gateway/core/request.h"
 #include "gateway/spool/spool_key.h"
 #include "storage/sqlite_connection.h"
 
@@ -19,24 +20,28 @@ constexpr const char* kRecoveryDirectoryName = "recovery";
 constexpr const char* kMissingSpoolMessage = "it is missing or empty";
 constexpr const char* kWrongKeyMessage = "spool_key_file holds another key than the spool's";
 
+// A larger step of the database's clock between two transactions counts as this much. Above kLeaseDuration.
+constexpr Duration kMaxClockStep = std::chrono::seconds(10);
+
 struct SpoolOptions {
   std::filesystem::path data_directory;  // May be empty with `database_url`.
   std::string database_url;              // Empty: SQLite in `data_directory`.
   std::filesystem::path key_file;        // Empty, with SQLite only: a file that is created in `data_directory`.
   std::filesystem::path tombstone_file;  // For open_tombstone_file(). Outside `data_directory`.
-  size_t limit_bytes = size_t{2} << 30;
+  size_t limit_bytes = size_t{2} << 30;  // Of the inputs and the undelivered reports.
+  // Of the records. Holds a week of 200,000 requests a day with three small heat maps, which take 1,790 bytes each.
+  size_t result_limit_bytes = size_t{4} << 30;
   // How long a result and its idempotency key are kept after the request has ended and its report has left.
   Duration retention = std::chrono::hours(7 * 24);
-  // A spool that no gateway has written for longer may be a restored snapshot, so opening it holds its reports.
+  // A spool that no gateway has written for longer may be a restored snapshot, so each pair then gets a canary first.
   Duration max_downtime = std::chrono::minutes(10);
-  storage::UnixClock sqlite_clock;  // Empty: the system's clock.
+  // The time of tombstones and of a SQLite spool. PostgreSQL has its own clock.
+  storage::UnixClock clock = [] { return get_wall_time().time_since_epoch(); };
+  // Replaces the connection that the other options select, as with one that injects faults. May be null.
+  std::function<std::unique_ptr<storage::SqlConnection>(std::unique_ptr<storage::SqlConnection>)> wrap_connection;
   bool must_exist = false;
   std::string gateway_name;
 };
-
-std::span<const char* const> get_format2_schema();
-// Format 3 only adds tables, so running these statements upgrades a spool of format 2.
-std::span<const char* const> get_format3_schema();
 
 // The serialized SpoolState in the table spool of any encrypted format. Absent if it is damaged.
 std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed);

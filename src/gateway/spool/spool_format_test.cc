@@ -1,5 +1,4 @@
 // The upgrade from format 2. tests/test_spool_upgrade.py covers format 1.
-#include <absl/strings/str_split.h>
 
 #include "gateway/testing/spool_fixture.h"
 
@@ -9,20 +8,22 @@ namespace {
 class SpoolFormatTest : public testing::SpoolFixture {
  protected:
   void downgrade_to_format2() {
+    ASSERT_TRUE(spool_->run_maintenance().is_ok());
     spool_.reset();
     const SpoolKey key =
         *SpoolKey::load_file(options_.key_file.empty() ? directory_ / kDefaultKeyFileName : options_.key_file);
     const auto connection = *open_spool_connection(options_);
     const Status status = connection->run_transaction([&] {
-      for (const char* statement : get_format3_schema()) {
-        if (const std::vector<std::string> words = absl::StrSplit(statement, ' '); words[1] == "TABLE") {
-          connection->execute_statement("DROP TABLE " + words[2]);
-        }
+      for (const char* statement : {"DROP TABLE identifiers", "DROP TABLE exclusions", "DROP TABLE previews",
+                                    "DROP TABLE counter_changes", "DROP INDEX queues_by_revision",
+                                    "DROP INDEX spool_by_revision", "ALTER TABLE spool DROP COLUMN revision"}) {
+        connection->execute_statement(statement);
       }
       wire::SpoolState state;
       state.ParseFromString(
           open_spool_state(key, connection->query_rows("SELECT state FROM spool").at(0)[0].bytes).value());
       state.clear_unindexed_event_count();
+      state.clear_work_bytes();
       connection->execute_statement("UPDATE spool SET format_version = 2, state = ?1",
                                     {key.seal_value("spool", "2", state.SerializeAsString())});
       if (!connection->is_shared()) {

@@ -54,14 +54,6 @@ Result<SpoolKey> SpoolKey::load_file(const std::filesystem::path& path) {
   SpoolKey key;
   key.encryption_key_ = compute_hmac(view_as_bytes(secret), "twinfer spool encryption");
   key.digest_key_ = compute_hmac(view_as_bytes(secret), "twinfer spool digests");
-  key.witness_key_ = compute_hmac(view_as_bytes(secret), "twinfer restore witness");
-  return key;
-}
-
-SpoolKey SpoolKey::create_witness_key(std::string_view witness_secret) {
-  TWINFER_CHECK(witness_secret.size() == kKeyBytes);
-  SpoolKey key;
-  key.encryption_key_ = Buffer::copy_from(view_as_bytes(witness_secret));
   return key;
 }
 

@@ -29,15 +29,10 @@ class SpoolKey {
   // The first 16 bytes of HMAC-SHA-256. Empty for empty `data`.
   static std::string compute_keyed_digest(Bytes key, std::string_view data);
   std::string compute_keyed_digest(std::string_view data) const { return compute_keyed_digest(digest_key_, data); }
-  // A key whose seal_value() is for values that leave the hospital. It has no digests.
-  SpoolKey create_witness_key() const { return create_witness_key(get_witness_secret()); }
-  static SpoolKey create_witness_key(std::string_view witness_secret);
-  std::string_view get_witness_secret() const { return model::view_as_text(witness_key_); }
 
  private:
   Buffer encryption_key_;
   Buffer digest_key_;
-  Buffer witness_key_;
 };
 
 }  // namespace twinfer::gateway

@@ -81,7 +81,7 @@ class SpoolPowerLossTest : public testing::SpoolFixture {
     const std::filesystem::path target = directory_ / fmt::format("recovered{}", recovery_count_++);
     recorder_.copy_synced_files(target);
     auto spool = *Spool::open_spool({.data_directory = target, .key_file = directory_ / kDefaultKeyFileName});
-    EXPECT_TRUE(spool->get_reports().release_holds(std::nullopt).is_ok());  // The copy counts as a restore.
+    EXPECT_TRUE(spool->get_reports().release_all_holds().is_ok());  // The copy counts as a restore.
     return spool;
   }
 
@@ -95,7 +95,7 @@ TEST_F(SpoolPowerLossTest, EveryConfirmedWriteSurvives) {
     const RequestRecord record = add_request({.delivery_context = "context", .preview = preview});
     EXPECT_EQ(recover_spool()->exchange_work({.slots = SlotTable()})->requests.at(0).record.id, record.id);
     EXPECT_EQ(*recover_spool()->get_database().run_read([&](Transaction& transaction) -> Result<std::string> {
-      return ReportQueue::load_preview(transaction, record.id.to_bytes());
+      return load_preview(transaction, load_row(transaction, record.id.to_bytes()).value());
     }),
               preview);
 
@@ -121,7 +121,7 @@ TEST_F(SpoolPowerLossTest, ConcurrentRequestsShareSyncsAndAllSurvive) {
   std::ranges::transform(requests, threads.begin(), [&](const NewRequest& request) {
     return std::jthread([&] {
       start.arrive_and_wait();
-      EXPECT_TRUE(spool_->add_request(request).is_ok());
+      EXPECT_TRUE(spool_->get_admission().add_request(request).is_ok());
     });
   });
   threads.clear();

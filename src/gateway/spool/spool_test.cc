@@ -115,8 +115,8 @@ TEST_F(SpoolTest, ConcurrentSubmissionsOfOneKeyCreateOneRequest) {
   {
     std::vector<std::jthread> threads(requests.size());
     for (size_t index = 0; index < requests.size(); ++index) {
-      threads[index] =
-          std::jthread([&, index] { acceptances[index] = *spools[index / 16]->add_request(requests[index]); });
+      threads[index] = std::jthread(
+          [&, index] { acceptances[index] = *spools[index / 16]->get_admission().add_request(requests[index]); });
     }
   }
   EXPECT_EQ(std::ranges::count(acceptances, false, &Acceptance::is_duplicate), 4);
@@ -185,11 +185,12 @@ TEST_F(SpoolTest, DelayedOrAbandonedSubmissionDoesNotUndoACorrection) {
   };
   const NewRequest delayed = receive_image("A");
   advance_clock(std::chrono::seconds(3));
-  ASSERT_TRUE(spool_->add_request(receive_image("A", /*is_abandoned=*/true)).is_ok());
-  EXPECT_TRUE(spool_->add_request(delayed)->is_duplicate);
-  ASSERT_TRUE(spool_->add_request(receive_image("B")).is_ok());
-  for (const NewRequest& request : {delayed, receive_image("A", /*is_abandoned=*/true)}) {
-    const Result<Acceptance> acceptance = spool_->add_request(request);
+  ASSERT_TRUE(spool_->get_admission().add_request(receive_image("A", /*is_abandoned=*/true)).is_ok());
+  EXPECT_TRUE(spool_->get_admission().add_request(delayed)->is_duplicate);
+  ASSERT_TRUE(spool_->get_admission().add_request(receive_image("B")).is_ok());
+  const NewRequest abandoned = receive_image("A", /*is_abandoned=*/true);
+  for (const NewRequest& request : {std::cref(delayed), std::cref(abandoned)}) {
+    const Result<Acceptance> acceptance = spool_->get_admission().add_request(request);
     ASSERT_FALSE(acceptance.is_ok());
     EXPECT_EQ(acceptance.get_error().code, ErrorCode::kUnavailable);
   }
@@ -197,7 +198,7 @@ TEST_F(SpoolTest, DelayedOrAbandonedSubmissionDoesNotUndoACorrection) {
 
   const NewRequest slow_correction = receive_image("A");
   advance_clock(std::chrono::seconds(3));
-  ASSERT_TRUE(spool_->add_request(slow_correction).is_ok());
+  ASSERT_TRUE(spool_->get_admission().add_request(slow_correction).is_ok());
   EXPECT_THAT(deliver_reports(), ElementsAre("A"));
 }
 
@@ -257,7 +258,7 @@ TEST_F(SpoolTest, RefusedReportBacksOffAndCanBeListedRetriedAndDropped) {
   for (uint32_t count = 1; count <= ReportQueue::kMaxRefusalCount; ++count) {
     advance_clock(ReportQueue::kMaxRetryDelay);
     ASSERT_TRUE(reports.mark_refused(claim_report().value(), "status A700").is_ok());
-    EXPECT_EQ(spool_->run_maintenance()->refused_count, size_t(count >= ReportQueue::kAlertRefusalCount));
+    EXPECT_EQ(spool_->run_maintenance()->refused_count, size_t(count >= kAlertRefusalCount));
     ASSERT_TRUE(count < 10 || !claim_report());
   }
   advance_clock(24h * 30);
@@ -297,7 +298,7 @@ TEST_F(SpoolTest, NoPrioritySenderOrVersionFillsTheSpool) {
   while (!spool_->list_recent(1)->empty()) {
     ASSERT_TRUE(spool_->run_maintenance().is_ok());
   }
-  EXPECT_EQ(spool_->run_maintenance()->used_bytes, 0);
+  EXPECT_EQ(count_stored_bytes(), 0);
 }
 
 TEST_F(SpoolTest, OnlyDeliveredResultsExpire) {
@@ -324,13 +325,9 @@ TEST_F(SpoolTest, DamagedRetentionStartDeletesNothingEarly) {
   add_request({.delivery_context = "undelivered"});
   end_pending_requests();
   add_request();
-  run_in_transaction([&](Transaction& transaction) {
-    wire::SpooledRequest stored = *load_request(transaction, format3_id);
-    const size_t previous_size = stored.ByteSizeLong();
-    stored.clear_retention_start_us();
-    update_request(transaction, format3_id, stored, previous_size);
-    transaction.execute_statement("UPDATE requests SET retention_start_us = 1");
-  });
+  change_record(format3_id, [](wire::SpooledRequest& stored) { stored.clear_retention_start_us(); });
+  run_in_transaction(
+      [&](Transaction& transaction) { transaction.execute_statement("UPDATE requests SET retention_start_us = 1"); });
   for (const size_t expected_count : {5, 2}) {
     ASSERT_TRUE(spool_->run_maintenance().is_ok());
     EXPECT_EQ(spool_->list_recent(10)->size(), expected_count);
@@ -380,6 +377,7 @@ TEST_F(SpoolTest, DamagedStateIsRebuilt) {
   reopen_spool();
   advance_clock(2s);
   EXPECT_EQ(spool_->run_maintenance()->used_bytes, usage.used_bytes);
+  EXPECT_EQ(spool_->run_maintenance()->result_bytes, usage.result_bytes);
   EXPECT_EQ(spool_->read_request(record.id)->logits_fixed_point, compute_reference(record));
   EXPECT_THAT(deliver_reports(), ElementsAre("first", "second"));
 }

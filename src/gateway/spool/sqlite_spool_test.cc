@@ -25,7 +25,7 @@ class SqliteSpoolTest : public testing::SpoolFixture {
   }
 
   // Requests that were pending in the backup and have succeeded since then can no longer be evaluated.
-  void expect_restore_to_mark_failures(const std::vector<std::string>& file_names, size_t replay_count) {
+  void expect_restore_to_mark_failures(const std::vector<std::string>& file_names) {
     const RequestRecord record = add_request({.delivery_context = "context"});
     spool_.reset();
     std::map<std::string, std::string> backup;
@@ -47,13 +47,12 @@ class SqliteSpoolTest : public testing::SpoolFixture {
     EXPECT_EQ(failed->state, RequestState::kFailed);
     EXPECT_THAT(failed->error.message, HasSubstr("the version is retired; the spool may be a restored copy"));
     EXPECT_EQ(spool_->read_request(later.id)->error.message, "the version is retired");
-    EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt, {}, HoldCause::kPossibleReplay), replay_count);
     const std::optional<LeasedReport> report = claim_report();
     EXPECT_EQ(report.value().record.id, later.id);
     EXPECT_FALSE(claim_report());
     EXPECT_EQ(spool_->get_reports().list_held_reports(std::nullopt, 10)->at(0).request_id, record.id);
-    EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 0);
-    EXPECT_EQ(*spool_->get_reports().release_holds(record.id), 1);
+    EXPECT_EQ(*spool_->get_reports().release_all_holds(), 0);
+    EXPECT_TRUE(spool_->get_reports().release_hold(record.id).is_ok());
     EXPECT_EQ(claim_report().value().record.id, record.id);
   }
 };
@@ -61,7 +60,7 @@ class SqliteSpoolTest : public testing::SpoolFixture {
 TEST_F(SqliteSpoolTest, FilesHoldNoPlaintextOrUnkeyedDigestAndDeletedValuesAreErased) {
   const NewRequest request =
       create_request({.delivery_context = "PatientID=4711-secret", .identity = {"accession", "instance", "name"}});
-  const RequestRecord record = spool_->add_request(request)->record;
+  const RequestRecord record = spool_->get_admission().add_request(request)->record;
   const std::string input = read_value("SELECT substr(input, 1, 24) FROM inputs");
   const std::string context = read_value("SELECT context FROM reports");
   const Buffer encoded = encode_input(record, generate_input(record));
@@ -100,27 +99,24 @@ TEST_F(SqliteSpoolTest, ClockStepsDeleteNoResultFailNoRequestAndDelayNoReport) {
 }
 
 TEST_F(SqliteSpoolTest, RestoredDatabaseFileMarksAFailureThatMayContradictASuccess) {
-  expect_restore_to_mark_failures({kSpoolFileName}, /*replay_count=*/1);
+  expect_restore_to_mark_failures({kSpoolFileName});
 }
 
 TEST_F(SqliteSpoolTest, RestoredDirectoryMarksAFailureThatMayContradictASuccess) {
   ASSERT_TRUE(spool_->run_maintenance().is_ok());
-  expect_restore_to_mark_failures({kSpoolFileName, "spool.anchor", "spool.watermark", kDefaultKeyFileName},
-                                  /*replay_count=*/0);
+  expect_restore_to_mark_failures({kSpoolFileName, "spool.anchor", "spool.watermark", kDefaultKeyFileName});
 }
 
-TEST_F(SqliteSpoolTest, DowntimeAboveTheLimitHoldsTheReportsAndKeepsFailures) {
+TEST_F(SqliteSpoolTest, DowntimeAboveTheLimitHoldsNoReportAndOnlyMarksTheCanaries) {
   const RequestRecord record = add_request({.delivery_context = "context"});
   for (const bool is_above_limit : {false, true}) {
     spool_.reset();
     database_time_ = database_time_.load() + 10min + (is_above_limit ? 1s : -1s);
     reopen_spool();
-    EXPECT_EQ(spool_->run_maintenance()->held_count, size_t(is_above_limit));
+    EXPECT_EQ(spool_->get_documents().read_restore_mark()->downtime.empty(), !is_above_limit);
   }
   end_pending_requests(Error{ErrorCode::kNotFound, "the version is retired"});
   EXPECT_EQ(spool_->read_request(record.id)->state, RequestState::kFailed);
-  EXPECT_FALSE(claim_report());
-  EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 1);
   EXPECT_EQ(claim_report().value().record.id, record.id);
 }
 
@@ -181,7 +177,7 @@ TEST_F(SqliteSpoolTest, LostOutcomeWithTheHoldCauseOfFormat3StaysHeldAfterTheGen
     transaction.execute_statement("UPDATE reports SET hold_cause = ?1", {uint64_t(HoldCause::kRestoredSpool)});
   });
   reopen_spool();
-  ASSERT_TRUE(spool_->get_reports().release_holds(std::nullopt).is_ok());
+  ASSERT_TRUE(spool_->get_reports().release_all_holds().is_ok());
   EXPECT_THAT(deliver_reports(), ::testing::ElementsAre("scores"));
 }
 

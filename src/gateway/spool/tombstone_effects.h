@@ -13,6 +13,6 @@ using ImageObserver =
 size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
                         const ImageObserver& observe_image);
 // The SOP instance UIDs that the erasure of `exclusion` refuses.
-std::vector<std::string> list_erased_uids(const wire::Exclusion& exclusion);
+std::set<std::string> list_erased_uids(const wire::Exclusion& exclusion);
 
 }  // namespace twinfer::gateway

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/random.h"
 #include "gateway/core/image_identifiers.h"
 #include "gateway/spool/document_store.h"
 #include "gateway/spool/tombstone_effects.h"
@@ -141,7 +142,7 @@ wire::Tombstone TombstoneStore::create_image_tombstone(wire::Tombstone::Kind kin
   // The time orders this tombstone after those that only a stopped gateway's file has.
   return create_tombstone(
       kind, compute_image_digest(digest_key_, patient_id, sop_instance_uid),
-      std::max({uint64_t(get_wall_time().time_since_epoch().count()),
+      std::max({uint64_t(database_.get_time().time_since_epoch().count()),
                 find_image_counter(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid) + 1,
                 find_image_counter(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid) + 1}));
 }
@@ -194,6 +195,11 @@ bool TombstoneStore::has_unstored_tombstones() const {
   return !unstored_.empty();
 }
 
+bool TombstoneStore::is_synchronized(const wire::SpoolState& state) const {
+  const std::lock_guard lock(mutex_);
+  return unstored_.empty() && cursor_.state_mark == state.tombstone_mark();
+}
+
 Status TombstoneStore::read_spool() {
   return database_.run_write([](Transaction&) { return Status(); });
 }
@@ -207,9 +213,9 @@ void TombstoneStore::read_new_batches(Transaction& transaction) {
   if (transaction.query_rows("SELECT 1").empty()) {  // A statement has failed, so `batches` may be incomplete.
     return;
   }
+  const std::lock_guard lock(mutex_);
   cursor_ = {batches.empty() ? 0 : batches.back().number(), batches.empty() ? 0 : batches.back().mark(),
              transaction.get_state().tombstone_mark()};
-  const std::lock_guard lock(mutex_);
   if (!continues_history) {
     unstored_ = tombstones_;
   }
@@ -254,7 +260,7 @@ size_t TombstoneStore::apply_batch(Transaction& transaction, std::span<const wir
 }
 
 void TombstoneStore::store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones) {
-  wire::SpoolState& state = transaction.get_state();
+  wire::SpoolState& state = transaction.get_mutable_state();
   wire::StoredTombstones batch;
   batch.set_number(std::max(state.tombstone_batch_count(), cursor_.number) + 1);  // A rebuilt state counts none.
   batch.set_mark(get_system_random().generate_uint64() | 1);

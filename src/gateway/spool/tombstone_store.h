@@ -1,4 +1,4 @@
-// The erasures, cancellations and drops, as a set that only grows. See journal/tombstones.md.
+// The erasures, cancellations, drops and outdated reports, as a set that only grows. See journal/tombstones.md.
 //
 // The spool has it in the table `documents`, and each gateway in its file. Every transaction first applies and stores
 // the tombstones that the spool lacks, so no operation sees a row that they cover, and nothing recognises a restore.
@@ -25,6 +25,8 @@ class TombstoneStore {
   // Writes the file, and then applies and stores each batch in one transaction, which first calls `observe_batch`.
   // Unless is_tombstone_write_error() holds, the tombstones also take effect after an error.
   Status add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch = nullptr);
+  // Makes the next transaction apply and store those that are new, and update_file() write them. Does not block.
+  void merge_tombstones(std::span<const wire::Tombstone> tombstones);
   // Copies to the file what other gateways have added. Logs a failure once.
   void update_file();
   // Precedes a move of `source`'s rows into this spool. Afterwards each spool has applied the tombstones of both.
@@ -43,10 +45,12 @@ class TombstoneStore {
   // Accepts an erased image again. kNotFound if it is not refused.
   Status lift_image(const std::string& patient_id, const std::string& sop_instance_uid);
 
-  // For SpoolDatabase. The first step of each transaction that may write.
+  // For SpoolDatabase. The first step of each exclusive transaction.
   void synchronize_spool(Transaction& transaction);
   // Whether a read must follow that step. Does not block.
   bool has_unstored_tombstones() const;
+  // Whether that step would do nothing in a spool with `state`. Does not block.
+  bool is_synchronized(const wire::SpoolState& state) const;
 
  private:
   // The last batch that has been read from the spool.
@@ -66,8 +70,6 @@ class TombstoneStore {
   void merge_digest_keys(const TombstoneStore& other);
   // Requires `mutex_`. Returns whether `tombstones_` has changed.
   bool insert_tombstone(const wire::Tombstone& tombstone);
-  // Makes the next transaction apply and store those that are new.
-  void merge_tombstones(std::span<const wire::Tombstone> tombstones);
   TombstoneBatch list_tombstones() const;
   // The highest one of that kind, or 0.
   uint64_t find_image_counter(wire::Tombstone::Kind kind, const std::string& patient_id,
@@ -76,7 +78,7 @@ class TombstoneStore {
   SpoolDatabase& database_;
   const std::string digest_key_ = database_.get_key().compute_keyed_digest("tombstone digests");
   std::optional<TombstoneFile> file_;
-  Cursor cursor_;  // Used only within transactions, which are serial.
+  Cursor cursor_;  // Written only in exclusive transactions, under `mutex_`.
 
   mutable std::mutex mutex_;
   TombstoneMap tombstones_;

@@ -42,9 +42,9 @@ TEST_F(TombstoneStoreTest, RequestThatEndsBetweenSearchAndCancellationKeepsItsOu
 
 TEST_F(TombstoneStoreTest, StartAppliesAStoredTombstoneToARowThatHasReturned) {
   const NewRequest request = create_request({});
-  ASSERT_TRUE(spool_->add_request(request).is_ok());
+  ASSERT_TRUE(spool_->get_admission().add_request(request).is_ok());
   ASSERT_TRUE(erase_requests(spool_->get_database(), find_request(request.record.id)).is_ok());
-  ASSERT_TRUE(spool_->add_request(request).is_ok());  // As by a recovery that finds an outdated copy.
+  ASSERT_TRUE(spool_->get_admission().add_request(request).is_ok());  // As by a recovery that finds an outdated copy.
   reopen_spool();
   open_file();
   EXPECT_EQ(spool_->read_request(request.record.id).get_error().code, ErrorCode::kNotFound);
@@ -71,12 +71,9 @@ TEST_F(TombstoneStoreTest, FileReplacesADamagedDocument) {
 TEST_F(TombstoneStoreTest, ImportSkipsARequestThatAResendHasConfirmedSinceTheEntry) {
   const RequestId confirmed_id = add_request().id;
   const RequestId erased_id = add_request().id;
-  run_in_transaction([&](Transaction& transaction) {  // As release 0.2.1 does in a restored spool.
-    wire::SpooledRequest stored = *load_request(transaction, confirmed_id.to_bytes());
-    const size_t previous_size = stored.ByteSizeLong();
-    stored.set_confirmation_time_us(transaction.get_state().database_time_us());
-    update_request(transaction, confirmed_id.to_bytes(), stored, previous_size);
-  });
+  change_record(confirmed_id.to_bytes(), [&](wire::SpooledRequest& stored) {  // As release 0.2.1 does in a restored spool.
+    stored.set_confirmation_time_us(get_wall_time().time_since_epoch().count());
+});
   const std::string entry = fmt::format(
       R"({{"time":"2000-01-01T00:00:00.000Z","client":"a","action":"erase","outcome":"ok","request_ids":["{}","{}"]}})",
       confirmed_id.to_hex(), erased_id.to_hex());

@@ -8,152 +8,210 @@
 namespace twinfer::gateway {
 namespace {
 
-// These bound the time for which one transaction delays the others.
+// These bound the time for which one transaction keeps its locks.
 constexpr size_t kMaxClaimCount = 32;
 constexpr size_t kMaxExpiryCount = 32;
-constexpr size_t kMaxEndedCount = 256;
 
-void store_outcomes(Transaction& transaction, std::span<const Outcome> outcomes, WorkAssignment& assignment) {
-  std::ranges::move(end_requests(transaction, outcomes), std::back_inserter(assignment.stored_records));
+void store_outcome(Transaction& transaction, RequestRow& row, const Result<Logits>& outcome,
+                   WorkAssignment& assignment) {
+  const bool is_stored = end_request(transaction, row, outcome);
+  save_row(transaction, row);
+  if (Result<RequestRecord> record = convert_request(transaction, row.id, row.stored); is_stored && record.is_ok()) {
+    assignment.stored_records.push_back(*std::move(record));
+  }
 }
 
-// `rows` have the id, version id and record of each request.
-void fail_expired_requests(Transaction& transaction, const SqlRows& rows, const WorkReport& report,
-                           WorkAssignment& assignment) {
-  std::vector<Outcome> outcomes;
-  for (const SqlRow& row : rows) {
-    const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[2].bytes);
-    auto cause = report.failure_causes.find(row[1].bytes);
-    cause = cause != report.failure_causes.end() ? cause : report.failure_causes.find("");
-    outcomes.push_back({row[0].bytes, make_error(ErrorCode::kDeadlineExceeded, "no result within {:g} s: {}",
-                                                 stored.is_ok() ? double(stored->timeout_us()) / 1e6 : 0,
-                                                 cause != report.failure_causes.end()
-                                                     ? cause->second
-                                                     : "earlier requests were still waiting for the pairs")});
+void end_leases(Transaction& transaction, const WorkReport& report, WorkAssignment& assignment) {
+  std::multimap<std::string, const EndedLease*> leases;
+  std::set<std::string> ids;
+  for (const EndedLease& ended : report.ended_leases) {
+    leases.emplace(*ids.insert(ended.lease->id).first, &ended);
   }
-  store_outcomes(transaction, outcomes, assignment);
+  for (RequestRow& row : lock_rows(transaction, ids)) {
+    for (auto [position, end] = leases.equal_range(row.id); position != end; ++position) {
+      const auto& [lease, outcome, history] = *position->second;
+      if (!row.pending || !transaction.is_lease_valid(lease, row.pending->lease_token, row.pending->due_us)) {
+        continue;
+      }
+      append_history(row, history);
+      if (outcome) {
+        store_outcome(transaction, row, *outcome, assignment);
+      } else {
+        row.pending->lease_token = row.pending->due_us = 0;
+        save_row(transaction, row);
+      }
+    }
+  }
+}
+
+// A leased request is left to its holder.
+void fail_expired_requests(Transaction& transaction, const WorkReport& report, WorkAssignment& assignment) {
+  const uint64_t now_us = transaction.get_clock_us();
+  const std::vector<std::string> ids = transaction.query_ids(
+      fmt::format("SELECT request_id FROM pending WHERE deadline_us <= ?1 AND due_us <= ?1 AND {} "
+                  "ORDER BY deadline_us LIMIT ?2",
+                  transaction.get_claim_condition("request_id")),
+      {now_us, kMaxExpiryCount});
+  assignment.has_more |= ids.size() == kMaxExpiryCount;
+  for (RequestRow& row : load_rows(transaction, ids)) {
+    // Compared as the query does, since damage may have made a value negative.
+    if (!row.pending || std::max(int64_t(row.pending->deadline_us), int64_t(row.pending->due_us)) > int64_t(now_us)) {
+      continue;
+    }
+    auto cause = report.failure_causes.find(row.pending->queue.version_id);
+    cause = cause != report.failure_causes.end() ? cause : report.failure_causes.find("");
+    store_outcome(
+        transaction, row,
+        make_error(
+            ErrorCode::kDeadlineExceeded, "no result within {:g} s: {}",
+            row.stored ? double(row.stored->timeout_us()) / 1e6 : 0,
+            cause != report.failure_causes.end() ? cause->second : "earlier requests were still waiting for the pairs"),
+        assignment);
+  }
 }
 
 bool can_be_late(const QueueKey& queue) { return queue.get_priority() != Priority::kBackfill; }
 
+// A request can be claimed if it has the acceptor's token, or is due before this time.
+uint64_t get_due_limit_us(const Transaction& transaction, const WorkReport& report) {
+  return report.is_draining ? 0 : report.defers_takeover ? 1 : transaction.get_clock_us() + 1;
+}
+
 // Until its first lease, a row's due_us is kAcceptorPreference after its acceptance, and after a release it is 0. The
 // newest row that this shows to be older than the latency target is late, and so is every row before it.
 // Skips only leased rows, whose number the slots bound, and those that were accepted within the latency target.
-std::deque<SqlRow> list_claimable_rows(Transaction& transaction, const QueueKey& queue, const WorkReport& report,
-                                       uint64_t acceptor_token) {
-  const uint64_t now_us = transaction.get_clock_us();
+std::deque<std::string> lock_claimable_ids(Transaction& transaction, const QueueKey& queue, uint64_t min_number,
+                                           const WorkReport& report, uint64_t acceptor_token) {
   const uint64_t max_delay_us = to_microseconds(admission::kDefaultLatencyTarget - kAcceptorPreference);
-  const uint64_t late_due_us = std::max(now_us, max_delay_us) - max_delay_us;
-  const uint64_t due_limit_us = report.defers_takeover ? 1 : now_us + 1;
-  SqlRows rows = transaction.query_rows(
-      fmt::format("SELECT request_id, deadline_us FROM pending WHERE {0} AND (lease_token = ?4 OR due_us < ?5) AND "
-                  "number {1} coalesce((SELECT number FROM pending WHERE {0} AND due_us <= ?7 ORDER BY number DESC "
-                  "LIMIT {2}), -1) ORDER BY number LIMIT ?6",
-                  "priority = ?1 AND version_id = ?2 AND sender = ?3", queue.is_late ? "<=" : ">",
-                  can_be_late(queue) ? 1 : 0),
-      {queue.priority, queue.version_id, queue.sender, acceptor_token, report.is_draining ? 0 : due_limit_us,
-       kMaxClaimCount, late_due_us});
-  std::erase_if(rows, [&](const SqlRow& row) { return report.skipped_ids.contains(row[0].bytes); });
-  return {rows.begin(), rows.end()};
+  const uint64_t late_due_us = std::max(transaction.get_clock_us(), max_delay_us) - max_delay_us;
+  std::vector<std::string> ids = transaction.query_ids(
+      fmt::format(
+          "SELECT request_id FROM pending WHERE {0} AND (lease_token = ?5 OR due_us < ?6) AND number {1} "
+          "coalesce((SELECT number FROM pending WHERE {0} AND due_us <= ?8 ORDER BY number DESC LIMIT {2}), -1) "
+          "AND {3} ORDER BY number LIMIT ?7",
+          kQueueCondition, queue.is_late ? "<=" : ">", can_be_late(queue) ? 1 : 0,
+          transaction.get_claim_condition("request_id")),
+      {queue.priority, queue.version_id, queue.sender, min_number, acceptor_token,
+       get_due_limit_us(transaction, report), kMaxClaimCount, late_due_us});
+  std::erase_if(ids, [&](const std::string& id) { return report.skipped_ids.contains(id); });
+  return {ids.begin(), ids.end()};
 }
 
-struct Claim {
-  QueueKey queue;
-  std::string id;
-  uint64_t deadline_us = 0;
-  SqlRows rows;  // The record and the input.
-};
-
-void lease_requests(Transaction& transaction, std::vector<Claim> claims, WorkAssignment& assignment) {
-  for (Claim& claim : claims) {
-    transaction.send_query(
-        claim.rows, "SELECT record, input FROM requests JOIN inputs ON request_id = id WHERE id = ?1", {claim.id});
-  }
-  if (!claims.empty()) {
-    transaction.receive_rows();
-  }
-  std::vector<Outcome> failures;
-  for (auto& [queue, id, deadline_us, rows] : claims) {
-    const SqlRow row = rows.empty() ? SqlRow(2) : std::move(rows[0]);
-    Result<RequestRecord> record = convert_request(transaction, id, open_request(transaction, id, row[0].bytes));
-    std::optional<std::string> input = transaction.get_key().open_value("inputs", id, row[1].bytes);
-    if (!record.is_ok() || record->state != RequestState::kPending || !input) {
-      failures.push_back({id, Error{ErrorCode::kDataLoss, "the stored input is damaged; submit the scan again"}});
-      continue;
-    }
-    const uint64_t remaining_us =
-        std::min(deadline_us - std::min(deadline_us, transaction.get_clock_us()), to_microseconds(record->timeout));
-    const WallTime now(WallTime::duration(transaction.get_state().database_time_us()));
-    const Duration age = std::max(now, record->acceptance_time) - record->acceptance_time;
-    assignment.requests.push_back({transaction.acquire_lease("pending", id), queue, *std::move(record),
-                                   *std::move(input), std::chrono::microseconds(remaining_us), age});
-  }
-  store_outcomes(transaction, failures, assignment);
-}
-
-std::vector<Claim> select_claims(Transaction& transaction, const std::vector<Queue>& queues, SlotTable slots,
-                                 const WorkReport& report, uint64_t acceptor_token) {
+// Returns the ids in the order of their claims, and adds their queues to `claimed_queues`.
+std::vector<std::string> select_claims(Transaction& transaction, const std::vector<Queue>& queues, SlotTable slots,
+                                       const WorkReport& report, uint64_t acceptor_token,
+                                       std::map<std::string, QueueKey>& claimed_queues) {
   std::vector<QueueKey> candidates;
-  std::map<QueueKey, uint64_t> request_counts;  // Timely and late together.
+  std::map<QueueKey, const Queue*> queues_by_key;  // Timely and late together.
   for (const Queue& queue : queues) {
     if (queue.request_count <= slots.get_total_running_count(queue.key) ||
         (report.is_draining && queue.key.get_priority() == Priority::kBackfill)) {
       continue;
     }
-    request_counts[candidates.emplace_back(queue.key)] = queue.request_count;
+    queues_by_key[candidates.emplace_back(queue.key)] = &queue;
     if (can_be_late(queue.key)) {
       candidates.emplace_back(queue.key).is_late = true;
-      request_counts[candidates.back()] = queue.request_count;
+      queues_by_key[candidates.back()] = &queue;
     }
   }
   std::ranges::shuffle(candidates, std::minstd_rand(uint32_t(transaction.get_clock_us())));
-  std::map<QueueKey, std::deque<SqlRow>> claimable_rows;
-  std::vector<Claim> claims;
-  for (std::optional<size_t> index; claims.size() < kMaxClaimCount && (index = slots.select_queue(candidates));) {
-    const QueueKey queue = candidates[*index];
-    if (!claimable_rows.contains(queue) && request_counts.at(queue) > slots.get_total_running_count(queue)) {
-      claimable_rows[queue] = list_claimable_rows(transaction, queue, report, acceptor_token);
+  std::map<QueueKey, std::deque<std::string>> claimable_ids;
+  std::vector<std::string> claimed_ids;
+  for (std::optional<size_t> index; claimed_ids.size() < kMaxClaimCount && (index = slots.select_queue(candidates));) {
+    const QueueKey key = candidates[*index];
+    if (const Queue& queue = *queues_by_key.at(key);
+        !claimable_ids.contains(key) && queue.request_count > slots.get_total_running_count(key)) {
+      claimable_ids[key] = lock_claimable_ids(transaction, key, queue.min_number, report, acceptor_token);
     }
-    std::deque<SqlRow>& rows = claimable_rows[queue];
-    if (rows.empty()) {
+    std::deque<std::string>& ids = claimable_ids[key];
+    if (ids.empty()) {
       candidates.erase(candidates.begin() + ptrdiff_t(*index));
       continue;
     }
-    claims.push_back({queue, rows.front()[0].bytes, rows.front()[1].integer});
-    slots.occupy_slot(queue);
-    rows.pop_front();
+    // Another transaction's commit between two queries can move a request from timely to late.
+    if (claimed_queues.emplace(ids.front(), key).second) {
+      claimed_ids.push_back(ids.front());
+      slots.occupy_slot(key);
+    }
+    ids.pop_front();
   }
-  return claims;
+  return claimed_ids;
 }
 
-// `rows` have the id, record and end number of each request.
-void add_ended_requests(Transaction& transaction, const SqlRows& rows, WorkAssignment& assignment) {
-  for (const SqlRow& row : rows) {
-    if (const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes); id.is_ok()) {
-      assignment.ended_requests.push_back(
-          {*id, convert_request(transaction, row[0].bytes, open_request(transaction, row[0].bytes, row[1].bytes))});
+void claim_requests(Transaction& transaction, const std::vector<Queue>& queues, const WorkReport& report,
+                    uint64_t acceptor_token, WorkAssignment& assignment) {
+  std::map<std::string, QueueKey> claimed_queues;
+  std::vector<std::string> ids =
+      select_claims(transaction, queues, report.slots.value(), report, acceptor_token, claimed_queues);
+  assignment.has_more |= ids.size() == kMaxClaimCount;
+  std::vector<RequestRow> rows = load_rows(transaction, ids);
+  // The query may have read a row before another transaction's commit.
+  std::erase_if(rows, [&](const RequestRow& row) {
+    return !row.pending || (row.pending->lease_token != acceptor_token &&
+                            int64_t(row.pending->due_us) >= int64_t(get_due_limit_us(transaction, report)));
+  });
+  ids.resize(rows.size());
+  std::ranges::transform(rows, ids.begin(), &RequestRow::id);
+  std::vector<std::optional<std::string>> inputs = load_inputs(transaction, ids);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    RequestRow& row = rows[index];
+    Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
+    std::optional<std::string>& input = inputs[index];
+    if (!record.is_ok() || record->state != RequestState::kPending || !input) {
+      store_outcome(transaction, row, Error{ErrorCode::kDataLoss, "the stored input is damaged; submit the scan again"},
+                    assignment);
+      assignment.has_more = true;  // The counts lack this failure.
+      continue;
+    }
+    PendingColumns& pending = row.pending.value();
+    const uint64_t remaining_us =
+        std::min(pending.deadline_us - std::min(pending.deadline_us, transaction.get_clock_us()),
+                 to_microseconds(record->timeout));
+    const WallTime now(WallTime::duration(transaction.get_state().database_time_us()));
+    const Duration age = std::max(now, record->acceptance_time) - record->acceptance_time;
+    const Lease lease = transaction.create_lease("pending", row.id);
+    pending.lease_token = lease->token;
+    pending.due_us = transaction.get_lease_end_us();
+    save_row(transaction, row);
+    assignment.requests.push_back({lease, claimed_queues.at(row.id), *std::move(record), *std::move(input),
+                                   std::chrono::microseconds(remaining_us), age});
+  }
+}
+
+// Both lists are of requests that this gateway knows to be pending, so the table `pending` answers for most.
+void poll_requests(Transaction& transaction, const WorkReport& report, WorkAssignment& assignment) {
+  std::map<RequestId, SqlRows> priorities;
+  for (const RequestId& id : report.watched_ids) {
+    priorities.try_emplace(id);
+  }
+  for (const auto& [id, priority] : report.running_requests) {
+    priorities.try_emplace(id);
+  }
+  for (auto& [id, rows] : priorities) {
+    transaction.send_query(rows, "SELECT priority FROM pending WHERE request_id = ?1", {id.bytes});
+  }
+  if (!priorities.empty()) {
+    transaction.receive_rows();
+  }
+  for (const auto& [id, priority] : report.running_requests) {
+    if (!priorities[id].empty() && priorities[id][0][0].integer != uint64_t(priority)) {
+      assignment.raised_ids.push_back(id);
     }
   }
-  if (rows.size() == kMaxEndedCount) {
-    assignment.event_count = rows.back()[2].integer;
-    assignment.has_more = true;
+  std::vector<std::string> ended_ids;
+  std::map<std::string, EndedRequest> ended_requests;
+  for (const RequestId& id : report.watched_ids) {
+    if (priorities[id].empty()) {
+      ended_requests.emplace(ended_ids.emplace_back(id.to_bytes()),
+                             EndedRequest{id, make_error(ErrorCode::kNotFound, "request {} is erased", id.to_hex())});
+    }
   }
-}
-
-void add_raised_requests(Transaction& transaction, const WorkReport& report, WorkAssignment& assignment) {
-  assignment.priority_raise_count = transaction.get_state().priority_raise_count();
-  if (assignment.priority_raise_count == report.priority_raise_count || report.running_requests.empty()) {
-    return;
+  for (const RequestRow& row : load_rows(transaction, ended_ids)) {
+    ended_requests.at(row.id).record = convert_request(transaction, row.id, row.stored);
   }
-  std::map<RequestId, SqlRows> matches;
-  for (const auto& [id, priority] : report.running_requests) {
-    transaction.send_query(matches[id], "SELECT 1 FROM pending WHERE request_id = ?1 AND priority <> ?2",
-                           {id.bytes, uint64_t(priority)});
-  }
-  transaction.receive_rows();
-  for (const auto& [id, rows] : matches) {
-    if (!rows.empty()) {
-      assignment.raised_ids.push_back(id);
+  for (auto& [id, request] : ended_requests) {
+    if (!request.record.is_ok() || request.record->state != RequestState::kPending) {
+      assignment.ended_requests.push_back(std::move(request));
     }
   }
 }
@@ -162,28 +220,10 @@ void add_raised_requests(Transaction& transaction, const WorkReport& report, Wor
 
 WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report, uint64_t acceptor_token) {
   WorkAssignment assignment;
-  store_outcomes(transaction, report.outcomes, assignment);
-  for (const auto& [lease, history] : report.released_leases) {
-    release_request(transaction, lease, history);
-  }
-  add_raised_requests(transaction, report, assignment);
-  // A leased request is left to its holder.
-  SqlRows expired_rows;
-  transaction.send_query(
-      expired_rows,
-      "SELECT request_id, version_id, (SELECT record FROM requests WHERE id = request_id) FROM pending "
-      "WHERE deadline_us <= ?1 AND due_us <= ?1 ORDER BY deadline_us LIMIT ?2",
-      {transaction.get_clock_us(), kMaxExpiryCount});
-  SqlRows ended_rows;
-  assignment.event_count = transaction.get_state().event_count();
-  transaction.send_query(ended_rows,
-                         "SELECT id, record, end_number FROM requests WHERE end_number > ?1 AND end_number <= ?2 ORDER "
-                         "BY end_number LIMIT ?3",
-                         {report.event_count.value_or(assignment.event_count), assignment.event_count, kMaxEndedCount});
-  const std::vector<Queue> queues = list_queues(transaction);  // Also receives the two others.
-  const size_t reported_count = assignment.stored_records.size();
-  add_ended_requests(transaction, ended_rows, assignment);
-  fail_expired_requests(transaction, expired_rows, report, assignment);
+  end_leases(transaction, report, assignment);
+  fail_expired_requests(transaction, report, assignment);
+  poll_requests(transaction, report, assignment);
+  const std::vector<Queue> queues = list_queues(transaction);
   std::set<std::string> version_ids;
   for (const Queue& queue : queues) {
     assignment.pending_counts[size_t(queue.key.get_priority())] += queue.request_count;
@@ -193,13 +233,8 @@ WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report,
     }
   }
   if (report.slots) {
-    std::vector<Claim> claims = select_claims(transaction, queues, *report.slots, report, acceptor_token);
-    assignment.has_more |= claims.size() == kMaxClaimCount;
-    lease_requests(transaction, std::move(claims), assignment);
+    claim_requests(transaction, queues, report, acceptor_token, assignment);
   }
-  // `ended_requests` and the counts lack the failures that were stored after they were read.
-  assignment.has_more |= assignment.stored_records.size() > reported_count;
-  assignment.erasure_number = transaction.get_state().erasure_number();
   assignment.has_undelivered_reports = transaction.get_state().undelivered_count() > 0;
   return assignment;
 }

@@ -1,18 +1,19 @@
 // The dispatcher's one transaction: it stores outcomes, returns and claims leases, and learns what has ended.
 #pragma once
 
+#include "gateway/spool/request_changes.h"
 #include "gateway/spool/slot_table.h"
 
 namespace twinfer::gateway {
 
-struct ReleasedLease {
-  Lease lease;
+struct EndedLease {
+  Lease lease;                            // The other fields are discarded unless it is valid.
+  std::optional<Result<Logits>> outcome;  // Absent: the request returns to its queue.
   wire::EvaluationHistory history;
 };
 
 struct WorkReport {
-  std::vector<Outcome> outcomes;
-  std::vector<ReleasedLease> released_leases;
+  std::vector<EndedLease> ended_leases;
   // Absent: claims nothing.
   std::optional<SlotTable> slots;
   // Claims only the urgent and live requests that this gateway has accepted and that no gateway has claimed before.
@@ -22,9 +23,8 @@ struct WorkReport {
   std::set<std::string> skipped_ids;  // Of requests that are left to the other gateways.
   // For the message of a timeout. By version id, with the empty id for any other version.
   std::map<std::string, std::string> failure_causes;
-  // From the previous WorkAssignment, if any.
-  std::optional<uint64_t> event_count;
-  uint64_t priority_raise_count = 0;
+  // Each entry of these two costs a query, so only a periodic report has them.
+  std::vector<RequestId> watched_ids;
   std::vector<std::pair<RequestId, Priority>> running_requests;  // With the priority of the claim.
 };
 
@@ -45,12 +45,9 @@ struct EndedRequest {
 struct WorkAssignment {
   std::vector<LeasedRequest> requests;
   std::vector<RequestRecord> stored_records;  // The outcomes that this transaction has stored.
-  std::vector<EndedRequest> ended_requests;   // Those of all gateways, after WorkReport::event_count.
+  std::vector<EndedRequest> ended_requests;   // The watched ones that any gateway has ended or erased.
   std::vector<RequestId> raised_ids;          // The running requests whose priority a resend has raised.
-  uint64_t event_count = 0;
-  uint64_t priority_raise_count = 0;
-  uint64_t erasure_number = 0;  // Changes when any gateway erases a request.
-  bool has_more = false;        // Another exchange is due at once.
+  bool has_more = false;                      // Another exchange is due at once.
   // Of all gateways.
   ByPriority<size_t> pending_counts{};
   std::vector<std::shared_ptr<const model::ModelVersion>> pending_versions;

@@ -29,7 +29,7 @@ class SpoolFixture : public ::testing::Test {
     models_.push_back(client::testing::create_fake_model(1));
     models_.push_back(client::testing::create_fake_model(2));
     std::filesystem::create_directories(directory_);
-    options_ = {.data_directory = directory_, .sqlite_clock = [this] { return database_time_.load(); }};
+    options_ = {.data_directory = directory_, .clock = [this] { return database_time_.load(); }};
     if (const char* url = std::getenv("TWINFER_TEST_DATABASE_URL")) {
       const std::string schema = "test_" + RequestId::generate(get_system_random()).to_hex();
       options_.database_url = fmt::format("{}?options=-csearch_path%3D{}", url, schema);
@@ -55,25 +55,35 @@ class SpoolFixture : public ::testing::Test {
     const RequestId id = RequestId::generate(random_);
     const uint64_t seed = options.input_seed.value_or(std::bit_cast<std::array<uint64_t, 2>>(id.bytes)[0]);
     input_seeds_[id] = seed;
-    return {.record = {.id = id,
-                       .version = models_[options.model_index].version,
-                       .priority = options.priority,
-                       .timeout = request_timeout_},
+    const auto& version = models_[options.model_index].version;
+    return {.model_name = "model",
+            .record = {.id = id, .version = version, .priority = options.priority, .timeout = request_timeout_},
+            .input = model::testing::generate_input(version->manifest.program, seed),
+            .preview = options.preview,
             .sender = options.sender,
             .delivery_context = options.delivery_context,
             .resend_key = compute_resend_key(Interface::kUpload, "model", options.identity, std::nullopt,
                                              model::view_as_bytes(std::to_string(seed))),
-            .create_input = [seed, pixels = options.preview](const model::Manifest& manifest,
-                                                             std::string* preview) -> Result<RingArray> {
-              if (preview != nullptr) {
-                *preview = pixels;
-              }
-              return model::testing::generate_input(manifest.program, seed);
+            .inspect_image = [seed, preview = options.preview](const model::Manifest& manifest) {
+              return ImageInspection{model::testing::generate_input(manifest.program, seed), preview};
             }};
   }
 
+  // Returns the error of the whole message, or else success.
+  Status refuse_request(NewRequest request, const ResendIdentity& identity) {
+    request.status = Error{ErrorCode::kInvalidArgument, "refused"};
+    TWINFER_RETURN_IF_ERROR(spool_->get_admission().add_instance(std::span(&request, 1), identity));
+    return {};
+  }
+
+  Status reject_study(const std::string& study_instance_uid, const std::optional<Receipt>& receipt = {}) {
+    wire::Exclusion note;
+    note.mutable_identifiers()->set_study_instance_uid(study_instance_uid);
+    return spool_->get_admission().add_rejection_note(note, receipt);
+  }
+
   Result<Acceptance> submit_request(const RequestOptions& options) {
-    return spool_->add_request(create_request(options));
+    return spool_->get_admission().add_request(create_request(options));
   }
   RequestRecord add_request(const RequestOptions& options) { return submit_request(options)->record; }
   RequestRecord add_request() { return add_request({}); }
@@ -89,7 +99,7 @@ class SpoolFixture : public ::testing::Test {
   std::vector<LeasedRequest> claim_requests() { return spool_->exchange_work({.slots = SlotTable()})->requests; }
   // Returns whether the outcome was stored.
   bool store_outcome(const LeasedRequest& request, const Result<Logits>& result) {
-    return !spool_->exchange_work({.outcomes = {{request.lease->id, result, request.lease}}})->stored_records.empty();
+    return !spool_->exchange_work({.ended_leases = {{request.lease, result}}})->stored_records.empty();
   }
   void end_pending_requests(const std::optional<Error>& error = {}) {
     for (std::vector<LeasedRequest> requests; !(requests = claim_requests()).empty();) {
@@ -126,10 +136,27 @@ class SpoolFixture : public ::testing::Test {
   // As if the spool had run for `duration` without any operation.
   void advance_clock(Duration duration) {
     run_in_transaction([&](Transaction& transaction) {
-      transaction.get_state().set_clock_us(transaction.get_clock_us() + to_microseconds(duration));
-      transaction.execute_statement("DELETE FROM documents WHERE kind IS NULL");
+      transaction.get_mutable_state().set_clock_us(transaction.get_clock_us() + to_microseconds(duration));
     });
   }
+  void change_row(const std::string& id, const std::function<void(Transaction&, RequestRow&)>& apply_change) {
+    run_in_transaction([&](Transaction& transaction) {
+      RequestRow row = load_row(transaction, id).value();
+      apply_change(transaction, row);
+      save_row(transaction, row);
+    });
+  }
+  void change_record(const std::string& id, const std::function<void(wire::SpooledRequest&)>& apply_change) {
+    change_row(id, [&](Transaction&, RequestRow& row) { apply_change(row.stored.value()); });
+  }
+  void hold_report(RequestId id) {
+    change_row(id.to_bytes(), [](Transaction& transaction, RequestRow& row) { apply_report_event(transaction, row, ReportEvent::kHold); });
+  }
+  size_t count_stored_bytes() {
+    const SpoolUsage usage = *spool_->run_maintenance();
+    return usage.used_bytes + usage.result_bytes;
+  }
+
   void run_in_transaction(const std::function<void(Transaction&)>& operation) {
     const Status status = spool_->get_database().run_write([&](Transaction& transaction) {
       operation(transaction);

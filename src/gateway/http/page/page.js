@@ -118,7 +118,8 @@ function showFigures({ history, spool }) {
   getElement("throughput").textContent = (succeededCount / 60).toFixed(1);
   getElement("latency").textContent = formatSeconds(history.latency_p99_s);
   getElement("pending").textContent = spool.urgent_count + spool.live_count + spool.backfill_count;
-  getElement("spool").textContent = `${((100 * spool.used_bytes) / spool.limit_bytes).toFixed(1)}%`;
+  const usedFraction = Math.max(spool.used_bytes / spool.limit_bytes, spool.result_bytes / spool.result_limit_bytes);
+  getElement("spool").textContent = `${(100 * usedFraction).toFixed(1)}%`;
   getElement("undelivered").textContent = spool.undelivered_count ? `Undelivered reports: ${spool.undelivered_count}` : "";
   getElement("refused-reports").hidden = spool.refused_count === 0;
   getElement("refused-count").textContent = spool.refused_count;

@@ -1,0 +1,343 @@
+#include "gateway/intake/request_service.h"
+
+#include <future>
+
+#include "gateway/core/image_identifiers.h"
+#include "gateway/rendering/result_picture.h"
+#include "imaging/overlay/preview.h"
+#include "model/contract.h"
+#include "model/scan_input.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using model::view_as_bytes;
+
+constexpr Duration kReceiptPollInterval = std::chrono::milliseconds(100);
+
+Error make_draining_error() { return {ErrorCode::kUnavailable, "the gateway is shutting down"}; }
+
+bool needs_overlay(OverlayPolicy policy, const model::Manifest& manifest) {
+  const bool has_findings = model::has_thresholds(manifest) || model::has_heat_maps(manifest);
+  return policy == OverlayPolicy::kAlways || (policy == OverlayPolicy::kWithFindings && has_findings);
+}
+
+// Decodes one file for any number of models.
+class ScanDecoder {
+ public:
+  ScanDecoder(imaging::FileDecoder& file, const ServiceOptions& options, OverlayPolicy overlay_policy)
+      : file_(file), options_(options), overlay_policy_(overlay_policy) {}
+
+  Status decode_input(NewRequest& request) {
+    const model::Manifest& manifest = request.record.version->manifest;
+    imaging::Preview preview;
+    TWINFER_ASSIGN_OR_RETURN(request.input, prepare_scan(manifest, preview));
+    // The sender keeps the scan and retries, so it is scored once a version with labels is active.
+    if (!request.delivery_context.empty() && model::has_placeholder_labels(manifest)) {
+      return make_error(ErrorCode::kUnavailable, "{}", model::kPlaceholderLabelsMessage);
+    }
+    request.preview = encode_preview(manifest, preview);
+    return {};
+  }
+
+  Result<ImageInspection> inspect_image(const model::Manifest& manifest) {
+    imaging::Preview preview;
+    Result<RingArray> input = prepare_scan(manifest, preview);
+    const bool is_ineligible = !input.is_ok() && imaging::find_ineligibility_cause(input.get_error());
+    if (!input.is_ok()) {
+      const auto pixels = file_.preprocess_image(manifest.preprocessing, /*checks_content=*/false,
+                                                 needs_overlay(overlay_policy_, manifest) ? &preview : nullptr);
+      input = pixels.is_ok() ? model::quantize_pixels(manifest, *pixels) : Result<RingArray>(pixels.get_error());
+    }
+    if (input.is_ok()) {
+      return ImageInspection{*std::move(input), encode_preview(manifest, preview), is_ineligible};
+    }
+    TWINFER_RETURN_IF_ERROR(input.get_error().code == ErrorCode::kUnavailable ? Status(input.get_error()) : Status());
+    return ImageInspection{.is_ineligible = is_ineligible};
+  }
+
+ private:
+  Result<RingArray> prepare_scan(const model::Manifest& manifest, imaging::Preview& preview) {
+    const std::vector<std::string>& names = options_.filtered_model_names;
+    const bool is_filtered = names.empty() || std::ranges::count(names, manifest.name) > 0;
+    const imaging::SiteFilter filter =
+        is_filtered ? options_.site_filter : imaging::SiteFilter{.approved_views = options_.site_filter.approved_views};
+    return model::prepare_scan(file_, manifest, filter, needs_overlay(overlay_policy_, manifest) ? &preview : nullptr);
+  }
+
+  // Empty without an overlay.
+  std::string encode_preview(const model::Manifest& manifest, const imaging::Preview& preview) {
+    if (!needs_overlay(overlay_policy_, manifest)) {
+      return "";
+    }
+    std::string& encoded = encoded_previews_[imaging::encode_preview(preview, imaging::PreviewCoding::kRaw)];
+    return encoded.empty() ? encoded = imaging::encode_preview(preview, imaging::PreviewCoding::kJpegLs) : encoded;
+  }
+
+  imaging::FileDecoder& file_;
+  const ServiceOptions& options_;
+  const OverlayPolicy overlay_policy_;
+  std::map<std::string, std::string> encoded_previews_;  // By their uncompressed form.
+};
+
+}  // namespace
+
+RequestService::RequestService(const ServiceOptions& options, EventLoop& loop, Executor& disk_executor,
+                               client::Client& client, imaging::DecoderPool& decoders, std::shared_ptr<Spool> spool,
+                               Telemetry& telemetry)
+    : options_(options),
+      loop_(loop),
+      client_(client),
+      decoders_(decoders),
+      spool_(std::move(spool)),
+      telemetry_(telemetry),
+      decoder_quota_(options.decoder_process_count),
+      access_log_(options.access_log_file, options.is_access_log_in_data_directory),
+      dispatcher_(
+          loop, disk_executor, get_system_random(), client, spool_,
+          [this](const WorkAssignment& assignment) { handle_assignment(assignment); },
+          [this] { return list_watched_ids(); }) {
+  poll_receipt_clock();
+}
+
+Receipt RequestService::create_receipt() {
+  const SpoolPosition position = spool_->get_database().get_position();
+  return {.position = receipt_clock_.get_receipt_position(loop_.get_time(), position),
+          .message_id = get_system_random().generate_uint64() | 1};
+}
+
+// The first call is after the gateway's start, which would otherwise count as a pause.
+void RequestService::poll_receipt_clock() {
+  loop_.post_after(kReceiptPollInterval, lifetime_.bind_callback([this] {
+    create_receipt();
+    poll_receipt_clock();
+  }));
+}
+
+imaging::FileDecoder RequestService::open_file(std::string_view file_contents, const Claimant& claimant) {
+  return {decoders_, file_contents, [this, &claimant]() -> Result<std::shared_ptr<void>> {
+            auto reservation =
+                std::make_shared<ResourceQuota::Reservation>(decoder_quota_.wait_for_reservation(claimant));
+            if (is_draining_ && claimant.priority == Priority::kBackfill) {
+              return make_draining_error();
+            }
+            return std::shared_ptr<void>(std::move(reservation));
+          }};
+}
+
+Result<Acceptance> RequestService::submit_image(const Submission& submission, std::string_view file_contents) {
+  const Claimant claimant = {submission.priority, submission.sender};
+  imaging::FileDecoder file = open_file(file_contents, claimant);
+  ScanDecoder decoder(file, options_, submission.overlay_policy);
+  const InputDecoder decode_input = [&](NewRequest& request) { return decoder.decode_input(request); };
+  return run_submission(submission, [&] {
+    return Acceptances{accept_upload(submission, view_as_bytes(file_contents), &file, decode_input)};
+  })[0];
+}
+
+Result<Acceptance> RequestService::submit_tensor(const Submission& submission, std::span<const float> tensor) {
+  const Bytes contents = {reinterpret_cast<const uint8_t*>(tensor.data()), tensor.size_bytes()};
+  const InputDecoder decode_input = [&](NewRequest& request) -> Status {
+    TWINFER_ASSIGN_OR_RETURN(request.input, model::prepare_tensor(request.record.version->manifest, tensor));
+    return {};
+  };
+  return run_submission(submission,
+                        [&] { return Acceptances{accept_upload(submission, contents, nullptr, decode_input)}; })[0];
+}
+
+std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submission& submission,
+                                                                 std::span<const std::string> model_names,
+                                                                 imaging::FileDecoder& file, const Status& refusal) {
+  ScanDecoder decoder(file, options_, submission.overlay_policy);
+  const InputDecoder decode_input = [&](NewRequest& request) { return decoder.decode_input(request); };
+  return run_submission(submission, [&] {
+    std::vector<NewRequest> requests;
+    for (const std::string& name : model_names) {
+      NewRequest& request = requests.emplace_back(create_request(submission, name));
+      request.inspect_image = [&](const model::Manifest& manifest) { return decoder.inspect_image(manifest); };
+      request.status = !refusal.is_ok() ? refusal
+                       : is_draining_   ? make_draining_error()
+                                        : prepare_request(submission, decode_input, request);
+    }
+    Result<Acceptances> results = spool_->get_admission().add_instance(requests, submission.identity);
+    if (results.is_ok()) {
+      return *std::move(results);
+    }
+    return Acceptances(requests.size(), results.get_error());
+  });
+}
+
+RequestService::Acceptances RequestService::run_submission(const Submission& submission,
+                                                           const std::function<Acceptances()>& accept_requests) {
+  const TimePoint start_time = loop_.get_time();
+  ++submission_count_;
+  Acceptances acceptances = accept_requests();
+  std::vector<Priority> priorities;
+  for (const Result<Acceptance>& acceptance : acceptances) {
+    record_submission(submission, acceptance, loop_.get_time() - start_time);
+    if (acceptance.is_ok() && !acceptance->is_duplicate) {
+      priorities.push_back(acceptance->record.priority);
+    }
+  }
+  loop_.post(lifetime_.bind_callback([this, priorities] {
+    for (const Priority priority : priorities) {
+      dispatcher_.notify_acceptance(priority);
+    }
+    --submission_count_;
+  }));
+  return acceptances;
+}
+
+NewRequest RequestService::create_request(const Submission& submission, const std::string& model_name,
+                                          Bytes contents) const {
+  const Duration default_timeout =
+      submission.priority == Priority::kBackfill ? options_.backfill_timeout : options_.live_timeout;
+  NewRequest request = {.model_name = model_name,
+                        .record = {.id = RequestId::generate(get_system_random()),
+                                   .version = submission.resolved_version,
+                                   .priority = submission.priority,
+                                   .interface = submission.interface,
+                                   .timeout = submission.timeout.value_or(default_timeout)},
+                        .sender = submission.sender,
+                        .delivery_context = submission.delivery_context,
+                        .resend_key = compute_resend_key(submission.interface, model_name, submission.identity,
+                                                         submission.version_id, contents),
+                        .receipt = submission.receipt};
+  request.origin.set_client_name(submission.caller.name);
+  *request.origin.mutable_identifiers() = submission.identifiers;
+  return request;
+}
+
+Status RequestService::prepare_request(const Submission& submission, const InputDecoder& decode_input,
+                                       NewRequest& request) {
+  const TimePoint start_time = loop_.get_time();
+  if (request.record.version == nullptr) {
+    TWINFER_ASSIGN_OR_RETURN(request.record.version, resolve_model(request.model_name, submission.version_id));
+  }
+  TWINFER_RETURN_IF_ERROR(decode_input(request));
+  request.origin.set_intake_us(int64_t(to_microseconds(loop_.get_time() - start_time)));
+  return {};
+}
+
+Result<Acceptance> RequestService::accept_upload(const Submission& submission, Bytes contents,
+                                                 imaging::FileDecoder* file, const InputDecoder& decode_input) {
+  if (is_draining_) {
+    return make_draining_error();
+  }
+  NewRequest request = create_request(submission, submission.model_name, contents);
+  const auto add_file_identifiers = [&]() -> Status {
+    if (file != nullptr && imaging::is_dicom(file->get_contents())) {
+      TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, file->read_dicom_attributes());
+      request.origin.mutable_identifiers()->MergeFrom(get_image_identifiers(attributes));
+    }
+    return {};
+  };
+  if (ResendKey& key = request.resend_key;
+      !key.key_digest.empty()) {  // A replay needs no server, and decodes no pixel.
+    if (!submission.identifiers.patient_id().empty()) {
+      TWINFER_RETURN_IF_ERROR(add_file_identifiers());
+      key.patient = request.origin.identifiers();
+    }
+    TWINFER_ASSIGN_OR_RETURN(
+        std::optional<RequestRecord> first_record,
+        spool_->get_admission().find_equal_request(key, submission.priority, request.record.timeout));
+    if (first_record) {
+      return Acceptance{*std::move(first_record), true};
+    }
+  }
+  TWINFER_RETURN_IF_ERROR(prepare_request(submission, decode_input, request));
+  TWINFER_RETURN_IF_ERROR(add_file_identifiers());
+  return spool_->get_admission().add_request(request);
+}
+
+void RequestService::record_submission(const Submission& submission, const Result<Acceptance>& acceptance,
+                                       Duration duration) {
+  telemetry_.record_submission(submission.interface, acceptance, duration);
+  access_log_.record_event(
+      submission.caller, {"submit", acceptance.is_ok() ? std::vector{acceptance->record.id} : std::vector<RequestId>(),
+                          get_outcome_name(acceptance)});
+}
+
+Result<std::string> RequestService::render_overlay(const RequestRecord& record, std::string_view file_contents,
+                                                   const Claimant& claimant) {
+  const ResourceQuota::Reservation decoder = decoder_quota_.wait_for_reservation(claimant);
+  if (imaging::is_dicom(file_contents)) {  // The picture shows the file's patient.
+    TWINFER_ASSIGN_OR_RETURN(const auto attributes, decoders_.read_dicom_attributes(file_contents));
+    TWINFER_ASSIGN_OR_RETURN(const wire::ImageIdentifiers expected, spool_->read_identifiers(record.id));
+    const wire::ImageIdentifiers actual = get_image_identifiers(attributes);
+    if (!expected.sop_instance_uid().empty() &&
+        (actual.sop_instance_uid() != expected.sop_instance_uid() ||
+         (!actual.patient_id().empty() && !list_stored_forms(actual.patient_id()).contains(expected.patient_id())))) {
+      return make_error(ErrorCode::kPermissionDenied, "the file has another instance or patient than request {}",
+                        record.id.to_hex());
+    }
+  }
+  return render_result_on_file(record, decoders_, file_contents);
+}
+
+client::VersionResult RequestService::resolve_model(const std::string& name, std::optional<ModelVersionId> version_id) {
+  const auto promise = std::make_shared<std::promise<client::VersionResult>>();
+  std::future<client::VersionResult> result = promise->get_future();
+  loop_.post(lifetime_.bind_callback([this, name, version_id, promise] {
+    client_.resolve_model(name, version_id,
+                          [promise](client::VersionResult version) { promise->set_value(std::move(version)); });
+  }));
+  // The client answers within its own timeout for as long as the loop runs.
+  while (result.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+    if (are_waits_cancelled_) {
+      return make_draining_error();
+    }
+  }
+  return result.get();
+}
+
+std::shared_ptr<void> RequestService::watch_request(RequestId id, EndCallback on_ended) {
+  const std::lock_guard lock(watches_->mutex);
+  const auto position = watches_->callbacks.emplace(id, std::move(on_ended));
+  return {&*position, [watches = watches_, position](void*) {
+            EndCallback callback;  // Destroyed after the unlock.
+            const std::lock_guard lock(watches->mutex);
+            callback = std::move(watches->callbacks.extract(position).mapped());
+          }};
+}
+
+std::vector<RequestId> RequestService::list_watched_ids() const {
+  const std::lock_guard lock(watches_->mutex);
+  std::vector<RequestId> ids;
+  for (const auto& [id, callback] : watches_->callbacks) {
+    if (callback) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+void RequestService::handle_assignment(const WorkAssignment& assignment) {
+  const auto notify_watchers = [&](RequestId id, const Result<RequestRecord>& record) {
+    const std::lock_guard lock(watches_->mutex);
+    for (auto [position, end] = watches_->callbacks.equal_range(id); position != end; ++position) {
+      if (position->second) {
+        std::exchange(position->second, nullptr)(record);
+      }
+    }
+  };
+  for (const RequestRecord& record : assignment.stored_records) {
+    telemetry_.record_outcome(record);
+    notify_watchers(record.id, record);
+  }
+  for (const auto& [id, record] : assignment.ended_requests) {
+    notify_watchers(id, record);
+  }
+}
+
+void RequestService::start_draining() {
+  is_draining_ = true;
+  dispatcher_.start_draining();
+}
+
+void RequestService::cancel_waits() {
+  is_draining_ = true;
+  are_waits_cancelled_ = true;
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,19 @@
+// The spool's tables, as numbered migrations. See docs/formats.md.
+#pragma once
+
+#include "storage/sql_connection.h"
+
+namespace twinfer::gateway {
+
+struct Migration {
+  uint64_t format_version = 0;  // That it leads to. Format 4 changed only the encrypted values.
+  // One that it creates. The stored version may be damaged, so this table shows whether the migration has run.
+  const char* table_name = nullptr;
+  std::vector<const char*> statements;
+};
+
+const std::vector<Migration>& list_migrations();
+// Runs the missing ones, within the caller's transaction.
+void apply_migrations(storage::SqlConnection& connection);
+
+}  // namespace twinfer::gateway
