@@ -114,6 +114,7 @@ class SplineGateTest : public ::testing::Test {
 
   void expect_exact(const OtGate& gate, const model::Spline& spline, std::vector<Element> elements) {
     elements.resize(count_blocks(elements.size()) * ring::kBlockElementCount);
+    EXPECT_TRUE(gate.get_cost().is_feasible());
     EXPECT_LE(gate.get_memory_bytes(), bound_spline_gate_bytes(spline));
     const bool has_guard_bit = gate.get_input_count() == 2;
     BySide<std::vector<std::vector<uint64_t>>> shares;

@@ -113,6 +113,9 @@ SplineOptions::SplineOptions(const SplineGateDescription& description, const Cos
     }
   }
   combine_variants(&SplineForm::digits);
+  // A side stores at most two bits for each sent one.
+  std::erase_if(options_,
+                [](const Option& option) { return 2 * option.usage.online_bits * kPlaneBytes > kMaxChunkBytes; });
 }
 
 const SplineOptions::Option* SplineOptions::find_cheapest(unsigned level_count) const {
