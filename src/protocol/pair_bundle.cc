@@ -174,7 +174,8 @@ struct BundleDraft::State {
     TWINFER_CHECK(!std::exchange(directions[receiver_role].is_stored[ot_block_index], 1));
     const MutableBytes planes = range.chunks->get_piece(range.record->pads, {block_index, block_index + 1});
     store(slot, planes);
-    checksum.add_checksum(slot.compute_checksum(receiver_role == role, planes));
+    pad_checksums[ot_block_index / kBlocksPerPadChecksum % pad_checksums.size()].add_checksum(
+        slot.compute_checksum(receiver_role == role, planes));
   }
 
   template <ring::RingWord Word>
@@ -232,6 +233,10 @@ struct BundleDraft::State {
   Role role;
   ChunkStore chunks;
   ChunkStore guard_chunks;
+  // Threads store distant blocks, so each mostly has a cache line of its own. accept_pads() adds them to `checksum`.
+  static constexpr size_t kBlocksPerPadChecksum = 512;
+  struct alignas(64) PadChecksum : ring::ChecksumBalance {};
+  std::array<PadChecksum, 64> pad_checksums;
   ring::ChecksumBalance checksum;  // Of both stores and the guard gates' states.
   ByRole<Direction> directions;    // By receiver.
   std::vector<Guard> guards;
@@ -261,6 +266,13 @@ size_t BundleDraft::get_pad_word_count(Role receiver_role, size_t ot_block_index
   return state_->locate_ot_block(receiver_role, ot_block_index).slot.get_pad_word_count();
 }
 
+size_t BundleDraft::prefetch_ot_block(Role receiver_role, size_t ot_block_index) const {
+  const auto [range, block_index, slot] = state_->locate_ot_block(receiver_role, ot_block_index);
+  slot.prefetch_planes(receiver_role == get_role(),
+                       range.chunks->get_piece(range.record->pads, {block_index, block_index + 1}));
+  return slot.get_pad_word_count();
+}
+
 void BundleDraft::store_sender_pads(size_t ot_block_index, OtBlockPads pads_0, OtBlockPads pads_1) {
   state_->store_ot_block(get_other_role(get_role()), ot_block_index, [&](const OtSlot& slot, MutableBytes planes) {
     slot.store_sender_pads(pads_0, pads_1, planes);
@@ -277,6 +289,9 @@ void BundleDraft::accept_pads() {
   TWINFER_CHECK(state_->has_allocated_pads);
   for (const State::Direction& direction : state_->directions) {
     TWINFER_CHECK(std::ranges::count(direction.is_stored, 0) == 0);
+  }
+  for (const ring::ChecksumBalance& pad_checksum : state_->pad_checksums) {
+    state_->checksum.add_checksum(pad_checksum.get_balance());
   }
   state_->has_checked_pads = true;
 }

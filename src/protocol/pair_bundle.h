@@ -112,6 +112,8 @@ class BundleDraft {
   void allocate_pads();
   // The 32-bit words that a gate takes from each pad of an OT block.
   size_t get_pad_word_count(Role receiver_role, size_t ot_block_index) const;
+  // Returns the same, and loads the block's destination into the cache while the caller computes its pads.
+  size_t prefetch_ot_block(Role receiver_role, size_t ot_block_index) const;
   // Each takes every `ot_block_index` below count_ot_blocks() of its direction exactly once. The receiver's pad equals
   // pads_0 or pads_1, as bit 0 of its word in `choices` selects.
   void store_sender_pads(size_t ot_block_index, OtBlockPads pads_0, OtBlockPads pads_1);

@@ -23,6 +23,21 @@ void store_pad(const OtSlot& slot, size_t pad_index, OtBlockPads pads, MutableBy
   }
 }
 
+// Calls `visit` with each run of planes that holds bits of the slot.
+template <typename Visitor>
+void visit_plane_runs(const OtSlot& slot, bool is_receiver, Bytes planes, const Visitor& visit) {
+  if (is_receiver) {
+    visit(planes.subspan(slot.choice_plane * kPlaneBytes, kPlaneBytes));
+  }
+  for (const PadWord& word : slot.pad_words) {
+    for (const std::vector<uint16_t>& first_planes : word.planes) {
+      for (const uint16_t first_plane : first_planes) {
+        visit(planes.subspan(first_plane * kPlaneBytes, word.get_run_plane_count() * kPlaneBytes));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void OtSlot::store_sender_pads(OtBlockPads pads_0, OtBlockPads pads_1, MutableBytes planes) const {
@@ -36,18 +51,17 @@ void OtSlot::store_receiver_pads(OtBlockWords choices, OtBlockPads pads, Mutable
 }
 
 uint64_t OtSlot::compute_checksum(bool is_receiver, Bytes planes) const {
-  const auto sum_planes = [planes](size_t first_plane, size_t plane_count) {
-    return ring::compute_array_checksum(planes.subspan(first_plane * kPlaneBytes, plane_count * kPlaneBytes));
-  };
-  uint64_t checksum = is_receiver ? sum_planes(choice_plane, 1) : 0;
-  for (const PadWord& word : pad_words) {
-    for (const std::vector<uint16_t>& first_planes : word.planes) {
-      for (const uint16_t first_plane : first_planes) {
-        checksum += sum_planes(first_plane, word.get_run_plane_count());
-      }
-    }
-  }
+  uint64_t checksum = 0;
+  visit_plane_runs(*this, is_receiver, planes, [&](Bytes run) { checksum += ring::compute_array_checksum(run); });
   return checksum;
+}
+
+void OtSlot::prefetch_planes(bool is_receiver, Bytes planes) const {
+  visit_plane_runs(*this, is_receiver, planes, [](Bytes run) {
+    for (size_t offset = 0; offset < run.size(); offset += kPlaneBytes) {
+      __builtin_prefetch(&run[offset], 1, 2);
+    }
+  });
 }
 
 unsigned OtGateCost::count_message_bits() const { return std::reduce(bits_per_flight.begin(), bits_per_flight.end()); }

@@ -66,6 +66,7 @@ struct OtSlot {
   void store_receiver_pads(OtBlockWords choices, OtBlockPads pads, MutableBytes planes) const;
   // Of the planes that one of those two has written.
   uint64_t compute_checksum(bool is_receiver, Bytes planes) const;
+  void prefetch_planes(bool is_receiver, Bytes planes) const;
 };
 
 // A gate reads and writes a ring of more than 32 bits as two blocks of 32-bit words, the lower halves first.

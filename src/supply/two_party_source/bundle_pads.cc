@@ -20,10 +20,10 @@ std::shared_ptr<PadJob> create_pad_job(std::shared_ptr<const PadPlan> plan, std:
     draft->store_receiver_pads(batch_index, batch.choices, batch.get_pads(0));
   };
   sinks.sender.get_word_count = [draft](size_t batch_index) {
-    return draft->get_pad_word_count(protocol::get_other_role(draft->get_role()), batch_index);
+    return draft->prefetch_ot_block(protocol::get_other_role(draft->get_role()), batch_index);
   };
   sinks.receiver.get_word_count = [draft](size_t batch_index) {
-    return draft->get_pad_word_count(draft->get_role(), batch_index);
+    return draft->prefetch_ot_block(draft->get_role(), batch_index);
   };
   sinks.accept_pads = [draft] { draft->accept_pads(); };
   return std::make_shared<PadJob>(std::move(plan), std::move(bases), draft->get_role(), std::move(sinks), random);
