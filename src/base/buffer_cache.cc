@@ -23,6 +23,11 @@ size_t round_up_to_size_class(size_t byte_count) {
   return std::max(byte_count, (byte_count + step - 1) / step * step);  // The sum can overflow.
 }
 
+// The start of a large block can then be on a huge page too.
+std::align_val_t get_alignment(size_t capacity) {
+  return capacity >= 2 * kHugePageBytes ? std::align_val_t{kHugePageBytes} : kAlignment;
+}
+
 void advise_whole_pages(void* data, size_t byte_count, int advice) {
   static const auto kPageBytes = static_cast<size_t>(sysconf(_SC_PAGESIZE));
   if (std::align(kPageBytes, kPageBytes, data, byte_count) != nullptr) {
@@ -33,7 +38,7 @@ void advise_whole_pages(void* data, size_t byte_count, int advice) {
 // The address range returns to malloc, so the number of mappings does not grow with the number of blocks.
 void free_pages_and_block(void* data, size_t capacity) {
   advise_whole_pages(data, capacity, MADV_DONTNEED);
-  ::operator delete(data, kAlignment);
+  ::operator delete(data, get_alignment(capacity));
 }
 
 }  // namespace
@@ -51,7 +56,7 @@ void* BufferCache::allocate_block(size_t byte_count) {
     usage_.cached_bytes -= capacity;
   } else {
     lock.unlock();
-    data = ::operator new(capacity, kAlignment);
+    data = ::operator new(capacity, get_alignment(capacity));
     ASAN_POISON_MEMORY_REGION(data, capacity);
     lock.lock();
   }
