@@ -315,6 +315,22 @@ TEST(JobTest, WorkersPreferLargeMessagesAndTheLinkPrefersSmallOnes) {
   }
 }
 
+TEST(JobTest, LargeMessagesOfAComputeBoundJobFollowTheTasksOfAnEarlierJob) {
+  Scheduler scheduler(true);
+  std::deque<ScheduledFlow> flows;
+  for (const size_t byte_count : {size_t{1}, kLargeMessageBytes}) {
+    const JobDescription description{.stage_names = {"transfer"},
+                                     .tasks = {{.message_bytes = {byte_count, byte_count}}, {.received_task = 0}},
+                                     .is_compute_bound = true};
+    ScheduledFlow& flow =
+        flows.emplace_back(kJobId, std::make_shared<TileGraph>(create_job_graph(description, {}, protocol::kRole0)));
+    flow.job = std::make_shared<CheckingJob>(description, protocol::kRole0);
+    flow.progress.signal_event(flow.graph->start_node);
+    scheduler.add_job(flow);
+  }
+  EXPECT_EQ(scheduler.select_job_task(TimePoint::max())->flow, &flows.front());
+}
+
 TEST(JobTest, TheTestRunnerRespectsTheDependenciesInEveryOrder) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     CheckingJob first(generate_description(seed, 100), protocol::kRole0);

@@ -60,6 +60,7 @@ void OtSlot::prefetch_planes(bool is_receiver, Bytes planes) const {
   visit_plane_runs(*this, is_receiver, planes, [](Bytes run) {
     for (size_t offset = 0; offset < run.size(); offset += kPlaneBytes) {
       __builtin_prefetch(&run[offset], 1, 2);
+      asm volatile("");  // GCC 12 deletes the calls of a function that only prefetches.
     }
   });
 }
