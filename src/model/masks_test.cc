@@ -36,8 +36,8 @@ TEST(MasksTest, OnlyMasksMayExceedTheLimitOfScoresAndHeatMaps) {
   manifest.outputs.back().is_mask = false;
   EXPECT_THAT(validate_manifest(manifest), IsError(ErrorCode::kInvalidArgument, "100355 elements, above the limit"));
   manifest.outputs.back().is_mask = true;
-  manifest.program.nodes[manifest.program.outputs.back().tensor].shape = {1024, 513, 2};
-  EXPECT_THAT(validate_manifest(manifest), IsError(ErrorCode::kInvalidArgument, "2 masks with 1050624 cells"));
+  manifest.program.nodes[manifest.program.outputs.back().tensor].shape = {2048, 1025, 2};
+  EXPECT_THAT(validate_manifest(manifest), IsError(ErrorCode::kInvalidArgument, "2 masks with 4198400 cells"));
 }
 
 TEST(MasksTest, InvalidDescriptionsAreRefused) {

@@ -219,7 +219,7 @@ inline constexpr size_t kMaxGatherAxisCount = 8;
 inline constexpr size_t kMaxGatherOffsetCount = 65536;  // Of all axes of one Gather.
 inline constexpr size_t kMaxOutputCount = 64;
 inline constexpr size_t kMaxOutputElementCount = 32768;          // Of the scores and heat maps.
-inline constexpr size_t kMaxMaskElementCount = size_t{1} << 20;  // Of all masks, which only a manifest can tell apart.
+inline constexpr size_t kMaxMaskElementCount = size_t{1} << 22;  // Of all masks, which only a manifest can tell apart.
 
 // Checks the size limits of one tensor.
 Status validate_shape(const ring::Shape& shape);
