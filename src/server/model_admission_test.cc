@@ -65,6 +65,11 @@ TEST(ModelAdmissionTest, TheAccountCoversWhatTheAllocatorCounts) {
   std::vector<model::Program> programs = list_small_programs_with_large_plans();
   programs.push_back(model::testing::build_residual_model(1, 128, 32).manifest.program);
   programs.push_back(model::testing::build_product_model(1, 48).manifest.program);
+  for (const uint32_t length : {32, 197, 1000}) {
+    programs.push_back({{{"input", model::Input{}, {}, {64, length, 8}},
+                         {"row", model::MaxPool{{.columns = {.size = length}}, 0, 8}, {0}, {64, 1, 8}}},
+                        {{1, 24}}});
+  }
   for (uint64_t seed = 0; seed < 20; ++seed) {
     programs.push_back(model::testing::build_random_model(seed).manifest.program);
     programs.push_back(

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "protocol/steps/group_maximum.h"
+
 namespace twinfer::protocol {
 
 // A pool runs along the columns and then along the rows, with one term per tap. A maximum takes a gate per tap, whose
@@ -26,6 +28,15 @@ NodeSize measure_pool(const ring::Window& window, const SizeContext& context, bo
       size.value = {input_value.term_count + level_count, input_value.index_count + length};
       size.gate_count += axis.size;
       size.chunk_count += axis.size * bound_chunk_count(size_t{height} * output.width * output.channel_count);
+      if (axis.size >= kMinGroupedAxisLength && length == 1) {
+        // The groups of a level take a gate for each pair and each member, and the levels shrink geometrically.
+        const size_t gate_count = std::bit_width(axis.size) * kMaxGroupSize * kMaxGroupSize / 4;
+        size.gate_count += gate_count;
+        size.chunk_count +=
+            gate_count +
+            2 * kMaxGroupSize * bound_chunk_count(size_t{height} * output.width * output.channel_count * axis.size);
+        size.other_bytes += kTermCopyCount * 2 * kMaxGroupSize * taps.get_byte_count();
+      }
     } else {
       size.value = taps;
     }

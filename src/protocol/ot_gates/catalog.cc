@@ -110,6 +110,27 @@ std::shared_ptr<const OtGate> create_ot_threshold_gate(unsigned input_bits, unsi
   });
 }
 
+std::shared_ptr<const OtGate> create_ot_sign_gate(unsigned ring_bits, const CostWeights& weights) {
+  TWINFER_CHECK(ring_bits >= 2 && ring_bits <= 32);
+  return build_cheapest_gate(weights, 1, {ring_bits, 32}, [&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_sign(builder, choose_carry_digits(ring_bits - 1, levels, weights), levels);
+  });
+}
+
+std::shared_ptr<const OtGate> create_ot_conjunction_gate(unsigned ring_bits, size_t condition_count) {
+  const auto describe = [=](OtGateBuilder& builder) {
+    Formula formula(builder);
+    std::vector<Form> conditions;
+    for (unsigned index = 0; index < condition_count; ++index) {
+      conditions.push_back(formula.add_input(extract_plane(builder.get_input(1), kConditionStride * index)));
+    }
+    Selection selection(formula, builder.get_input(), ring_bits, false);
+    return selection.compute_result(formula.share_form(formula.multiply_forms(conditions)),
+                                    builder.get_constant_bit(false), builder.get_constant_word(0), ring_bits);
+  };
+  return build_ot_gate(describe, 2, {32, ring_bits});
+}
+
 std::shared_ptr<const OtGate> create_ot_extend_gate(unsigned input_bits, unsigned output_bits) {
   TWINFER_CHECK(input_bits >= 1 && input_bits < output_bits);
   return build_ot_gate(

@@ -36,6 +36,16 @@ std::shared_ptr<const OtGate> create_ot_widening_rectify_gate(unsigned input_bit
 std::shared_ptr<const OtGate> create_ot_threshold_gate(unsigned input_bits, unsigned output_bits,
                                                        const CostWeights& weights = {});
 
+// XOR shares of [x >= 0] for x modulo 2^ring_bits, with 2 <= ring_bits <= 32. Each is the word 0 or 1.
+std::shared_ptr<const OtGate> create_ot_sign_gate(unsigned ring_bits, const CostWeights& weights = {});
+
+// A party can add two of its shares of a condition without a carry into the next one.
+inline constexpr unsigned kConditionStride = 2;
+
+// x_0 modulo 2^ring_bits if all XOR-shared conditions are 1, and otherwise 0. A side's share of condition i is bit
+// kConditionStride * i of its x_1. Two levels.
+std::shared_ptr<const OtGate> create_ot_conjunction_gate(unsigned ring_bits, size_t condition_count);
+
 // As create_extend_gate(). One level.
 std::shared_ptr<const OtGate> create_ot_extend_gate(unsigned input_bits, unsigned output_bits);
 

@@ -282,4 +282,10 @@ Word describe_rectify(OtGateBuilder& builder, const CarryDigits& digits, CarryLe
   return selection.compute_result(selector, builder.get_constant_bit(false), addend, output_bits);
 }
 
+Word describe_sign(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels) {
+  const std::vector<Bit> bits = slice_word(builder.get_input());
+  auto [formula, carry] = build_carry(builder, bits, digits, levels);
+  return convert_to_word(share_form(formula, carry) ^ bits[count_bits(digits)] ^ builder.share_one_bit());
+}
+
 }  // namespace twinfer::protocol

@@ -51,4 +51,8 @@ Word describe_reduce(OtGateBuilder& builder, const CarryDigits& digits, CarryLev
 Word describe_rectify(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, Word addend,
                       unsigned output_bits, std::optional<Bit> flip_bit = {});
 
+// XOR shares of [x >= 0], each as the word 0 or 1, where `digits` cover all bits of x but its sign. Has only the levels
+// of its carry.
+Word describe_sign(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels);
+
 }  // namespace twinfer::protocol

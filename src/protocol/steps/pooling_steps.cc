@@ -1,10 +1,12 @@
 #include "protocol/steps/pooling_steps.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "model/evaluator.h"
 #include "model/window.h"
+#include "protocol/steps/group_maximum.h"
 #include "protocol/steps/local_steps.h"
 #include "protocol/steps/nonlinear_steps.h"
 
@@ -104,6 +106,38 @@ Expression select_largest(PlanBuilder& builder, const model::MaxPool& pool, std:
   return select_larger(builder, ring, left, right, ring_bits, parallel_gate_count * left.shape.get_element_count());
 }
 
+// If one long window is the axis's only one, replaces it by the maxima of ever larger groups, until at most two remain.
+void shorten_long_window(PlanBuilder& builder, const Axis& axis, const ring::Shape& output_shape, model::MaxPool& pool,
+                         Expression& input) {
+  if ((pool.window.*axis.window).size < kMinGroupedAxisLength || output_shape.*axis.length != 1) {
+    return;
+  }
+  std::vector<int32_t> sources =
+      list_window_sources(input.shape, axis, pool.window, output_shape, Padding::kRepeated)[0];
+  const size_t row_count = input.shape.get_element_count() / input.shape.*axis.length;
+  while (sources.size() > 2) {
+    const size_t group_size = choose_group_size(builder, get_difference_bits(pool), sources.size(), row_count);
+    WindowSources groups(ring::divide_rounding_up(sources.size(), group_size), std::vector(group_size, sources.back()));
+    for (size_t index = 0; index < sources.size(); ++index) {
+      groups[index / group_size][index % group_size] = sources[index];
+    }
+    input = select_group_maximum(builder, get_difference_bits(pool),
+                                 gather_taps(store_expression(builder, input), axis, groups));
+    sources.resize(groups.size());
+    std::iota(sources.begin(), sources.end(), 0);
+  }
+  pool.window.*axis.window = {.size = static_cast<uint32_t>(sources.size())};
+}
+
+// Reduces one axis.
+Expression select_along_axis(PlanBuilder& builder, model::MaxPool pool, Expression input, const Axis& axis,
+                             const ring::Shape& output_shape, unsigned ring_bits) {
+  shorten_long_window(builder, axis, output_shape, pool, input);
+  return select_largest(builder, pool,
+                        list_window_elements(builder, input, axis, pool.window, output_shape, Padding::kRepeated),
+                        ring_bits);
+}
+
 }  // namespace
 
 Expression apply_sum_pool(PlanBuilder& builder, const model::SumPool& pool, const Expression& input,
@@ -122,11 +156,11 @@ Expression apply_sum_pool(PlanBuilder& builder, const model::SumPool& pool, cons
 
 Expression apply_max_pool(PlanBuilder& builder, const model::MaxPool& pool, const Expression& input,
                           const ring::Shape& output_shape, unsigned ring_bits) {
-  const Expression row_maxima = select_largest(
-      builder, pool, list_window_elements(builder, input, kColumns, pool.window, output_shape, Padding::kRepeated), 0);
-  return select_largest(builder, pool,
-                        list_window_elements(builder, row_maxima, kRows, pool.window, output_shape, Padding::kRepeated),
-                        ring_bits);
+  // The last gate widens the ring, so it must not belong to an axis that keeps its elements.
+  const bool keeps_rows = pool.window.rows.size == 1 && pool.window.columns.size >= kMinGroupedAxisLength;
+  const Expression row_maxima =
+      select_along_axis(builder, pool, input, kColumns, output_shape, keeps_rows ? ring_bits : 0);
+  return select_along_axis(builder, pool, row_maxima, kRows, output_shape, keeps_rows ? 0 : ring_bits);
 }
 
 bool is_narrow_pool(const model::Node& requantize_node, const model::Node& pool_node) {
