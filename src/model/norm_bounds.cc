@@ -1,5 +1,6 @@
 #include "model/norm_bounds.h"
 
+#include <functional>
 #include <map>
 #include <numeric>
 #include <queue>
@@ -13,6 +14,7 @@ namespace {
 // Each limit costs only precision.
 constexpr size_t kMaxFunctionNodeCount = 64;
 constexpr size_t kMaxSplitCount = 2048;
+constexpr int kFactorFractionBits = 5;
 constexpr size_t kMaxDistance = 4;  // From the Product to the tensor.
 
 int64_t get_largest_magnitude(const Interval& values) { return std::max(-values.minimum, values.maximum); }
@@ -55,21 +57,24 @@ class SplineHull {
   std::vector<Interval> segments_;
 };
 
-// r(v) for tensors with one channel. Any node that is no function of v counts with its own bounds.
+using NodePredicate = std::function<bool(const Node&)>;
+
+// r(v), element by element. Any node that is no function of v counts with its own bounds.
 class ScaleFunction {
  public:
-  ScaleFunction(const Program& program, std::span<const ChannelBounds> bounds, TensorIndex vectors, TensorIndex scale)
-      : program_(program), bounds_(bounds), vectors_(vectors) {
+  ScaleFunction(const Program& program, std::span<const ChannelBounds> bounds, NodePredicate is_source,
+                TensorIndex scale)
+      : program_(program), bounds_(bounds), is_source_(std::move(is_source)) {
     add_node(scale);
   }
 
-  // One of the sums of squares that r reads. They are all equal.
+  // One of the sources that r reads. They are all equal.
   std::optional<TensorIndex> get_source() const { return source_; }
 
   int64_t bound_magnitude(const Interval& source) {
     for (auto& [index, entry] : entries_) {
       const Node& node = program_.nodes[index];
-      if (is_source(node)) {
+      if (is_source_(node)) {
         entry.values = source;
       } else if (entry.spline) {
         entry.values = entry.spline->bound_values(entries_.at(node.inputs[0]).values);
@@ -78,8 +83,8 @@ class ScaleFunction {
         for (size_t term = 0; term < node.inputs.size(); ++term) {
           sum.add_product(entry.sum->multipliers[term], entries_.at(node.inputs[term]).values);
         }
-        entry.values = {static_cast<int64_t>(std::max<__int128_t>(sum.minimum, bounds_[index][0].minimum)),
-                        static_cast<int64_t>(std::min<__int128_t>(sum.maximum, bounds_[index][0].maximum))};
+        entry.values = {static_cast<int64_t>(std::max<__int128_t>(sum.minimum, entry.hull.minimum)),
+                        static_cast<int64_t>(std::min<__int128_t>(sum.maximum, entry.hull.maximum))};
       }
     }
     return get_largest_magnitude(entries_.rbegin()->second.values);
@@ -87,19 +92,16 @@ class ScaleFunction {
 
  private:
   struct Entry {
-    Interval values;
+    Interval hull;
+    Interval values = hull;
     const WeightedSum* sum = nullptr;
     std::optional<SplineHull> spline;
   };
 
-  bool is_source(const Node& node) const {
-    return is_product_of_kind(node, Product::Kind::kSumOfSquares) && node.inputs[0] == vectors_;
-  }
-
   void add_node(TensorIndex index) {
-    const auto [position, is_new] = entries_.try_emplace(index, Entry{bounds_[index][0]});
+    const auto [position, is_new] = entries_.try_emplace(index, Entry{get_hull(bounds_[index])});
     const Node& node = program_.nodes[index];
-    if (is_source(node)) {
+    if (is_source_(node)) {
       source_ = index;
     }
     if (!is_new || entries_.size() > kMaxFunctionNodeCount) {
@@ -117,37 +119,49 @@ class ScaleFunction {
 
   const Program& program_;
   std::span<const ChannelBounds> bounds_;
-  TensorIndex vectors_;
+  NodePredicate is_source_;
   std::map<TensorIndex, Entry> entries_;
   std::optional<TensorIndex> source_;
 };
 
-// Branch and bound: the largest bound of any partition of v's range is valid, so the worst part is split repeatedly.
-std::optional<__int128_t> bound_product_norm(const Program& program, std::span<const ChannelBounds> bounds,
-                                             const Node& node) {
-  if (bounds[node.inputs[1]].size() != 1) {
-    return std::nullopt;
-  }
-  ScaleFunction function(program, bounds, node.inputs[0], node.inputs[1]);
+// A bound on g(v) * |r(v)| / 2^kFactorFractionBits, for a nondecreasing g below 2^66. By branch and bound: the largest
+// bound of any partition of v's range is valid, so the worst part is split repeatedly.
+std::optional<__int128_t> maximize_product(const Program& program, std::span<const ChannelBounds> bounds,
+                                           TensorIndex scale, NodePredicate is_source,
+                                           const std::function<__int128_t(int64_t)>& bound_factor) {
+  ScaleFunction function(program, bounds, std::move(is_source), scale);
   const std::optional<TensorIndex> source = function.get_source();
   if (!source) {
     return std::nullopt;
   }
   std::priority_queue<std::tuple<__int128_t, int64_t, int64_t>> parts;
   const auto add_part = [&](int64_t first, int64_t last) {
-    constexpr int kFractionBits = 16;
-    const __int128_t root = get_ceiling_root(__int128_t{last} << 2 * kFractionBits);
-    parts.emplace((root * function.bound_magnitude({first, last}) >> kFractionBits) + 1, first, last);
+    parts.emplace((bound_factor(last) * function.bound_magnitude({first, last}) >> kFactorFractionBits) + 1, first,
+                  last);
   };
-  add_part(bounds[*source][0].minimum, bounds[*source][0].maximum);
+  const Interval range = get_hull(bounds[*source]);
+  add_part(range.minimum, range.maximum);
   for (size_t count = 0; count < kMaxSplitCount && std::get<1>(parts.top()) < std::get<2>(parts.top()); ++count) {
-    const auto [norm, first, last] = parts.top();
+    const auto [bound, first, last] = parts.top();
     parts.pop();
     const int64_t middle = std::midpoint(first, last);
     add_part(first, middle);
     add_part(middle + 1, last);
   }
   return std::get<0>(parts.top());
+}
+
+std::optional<__int128_t> bound_product_norm(const Program& program, std::span<const ChannelBounds> bounds,
+                                             const Node& product) {
+  const auto is_source = [&](const Node& node) {
+    return is_product_of_kind(node, Product::Kind::kSumOfSquares) && node.inputs[0] == product.inputs[0];
+  };
+  return maximize_product(program, bounds, product.inputs[1], is_source,
+                          [](int64_t sum) { return get_ceiling_root(__int128_t{sum} << 2 * kFactorFractionBits); });
+}
+
+std::optional<int64_t> narrow_magnitude(std::optional<__int128_t> magnitude) {
+  return magnitude && *magnitude <= kMaxMagnitude ? std::optional(static_cast<int64_t>(*magnitude)) : std::nullopt;
 }
 
 std::optional<int64_t> bound_norm_within(const Program& program, std::span<const ChannelBounds> bounds,
@@ -179,7 +193,7 @@ std::optional<int64_t> bound_norm_within(const Program& program, std::span<const
       norm = __int128_t{std::abs(int64_t{sum->multipliers[0]})} * *input + rest * unit_norm;
     }
   }
-  return norm && *norm <= kMaxMagnitude ? std::optional(static_cast<int64_t>(*norm)) : std::nullopt;
+  return narrow_magnitude(norm);
 }
 
 }  // namespace
@@ -196,6 +210,44 @@ int64_t get_ceiling_root(__int128_t value) {
 std::optional<int64_t> bound_normalized_norm(const Program& program, std::span<const ChannelBounds> bounds,
                                              const Node& tensor) {
   return bound_norm_within(program, bounds, tensor, kMaxDistance);
+}
+
+std::optional<int64_t> bound_weighted_mean(const Program& program, std::span<const ChannelBounds> bounds,
+                                           const Node& product) {
+  if (!is_product_of_kind(product, Product::Kind::kBroadcast)) {
+    return std::nullopt;
+  }
+  const Node* sums = &program.nodes[product.inputs[0]];
+  const int64_t max_factor = get_largest_magnitude(get_hull(bounds[product.inputs[0]]));
+  uint32_t shift = 0;
+  int64_t offset = 0;
+  // A clamp to a range that contains 0 raises no magnitude.
+  if (const auto* requantize = std::get_if<Requantize>(&sums->operation);
+      requantize != nullptr && requantize->minimum <= 0 &&
+      -int64_t{requantize->minimum} <= int64_t{1} << requantize->activation_bits) {
+    shift = requantize->shift;
+    sums = &program.nodes[sums->inputs[0]];
+  }
+  if (const auto* sum = std::get_if<WeightedSum>(&sums->operation);
+      sum != nullptr && sum->multipliers == std::vector{1}) {
+    offset = std::abs(int64_t{sum->constant});
+    sums = &program.nodes[sums->inputs[0]];
+  }
+  if (!is_product_of_kind(*sums, Product::Kind::kMatrix) || get_hull(bounds[sums->inputs[1]]).minimum < 0) {
+    return std::nullopt;
+  }
+  const ring::Shape& weights = program.nodes[sums->inputs[1]].shape;
+  const auto is_source = [&](const Node& node) {
+    const auto* pool = std::get_if<SumPool>(&node.operation);
+    return pool != nullptr && node.inputs[0] == sums->inputs[1] &&
+           pool->window == ring::Window{.columns = {.size = weights.width}} &&
+           node.shape == ring::Shape{weights.height, 1, weights.channel_count};
+  };
+  const int64_t max_value = get_largest_magnitude(get_hull(bounds[sums->inputs[0]]));
+  return narrow_magnitude(maximize_product(program, bounds, product.inputs[1], is_source, [&](int64_t total) {
+    return std::min<__int128_t>(((__int128_t{total} * max_value + offset) >> shift) + 1, max_factor)
+           << kFactorFractionBits;
+  }));
 }
 
 }  // namespace twinfer::model

@@ -1,4 +1,4 @@
-// What intervals cannot prove about a normalisation: x * r is small although x and r can each be large.
+// What intervals cannot prove about a normalisation or a softmax: x * r is small although x and r can each be large.
 #pragma once
 
 #include <optional>
@@ -17,5 +17,11 @@ int64_t get_ceiling_root(__int128_t value);
 // `bounds` has those of all nodes before `tensor`.
 std::optional<int64_t> bound_normalized_norm(const Program& program, std::span<const ChannelBounds> bounds,
                                              const Node& tensor);
+
+// A bound on the magnitude of a Product t * r(s), in which s is a SumPool of all rows of a matrix P without negative
+// elements, r is a function as above, and t is V P after an optional rounding. Each element of V P is at most s *
+// max|V|.
+std::optional<int64_t> bound_weighted_mean(const Program& program, std::span<const ChannelBounds> bounds,
+                                           const Node& product);
 
 }  // namespace twinfer::model

@@ -136,9 +136,11 @@ class ProductDefinition final : public LinearDefinition<Product> {
         sum.maximum += value.maximum;
       }
     }
-    if (const std::optional<int64_t> norm =
-            bound_normalized_norm(context.program, context.earlier_bounds, context.node)) {
-      std::ranges::for_each(sums, [&](WideInterval& sum) { sum.intersect_with(0, *norm); });
+    for (const auto bound_magnitude : {bound_normalized_norm, bound_weighted_mean}) {
+      if (const std::optional<int64_t> magnitude =
+              bound_magnitude(context.program, context.earlier_bounds, context.node)) {
+        std::ranges::for_each(sums, [&](WideInterval& sum) { sum.intersect_with(0, *magnitude); });
+      }
     }
     return narrow_bounds(sums);
   }

@@ -11,6 +11,9 @@
 namespace twinfer::protocol {
 namespace {
 
+// As for a deep model, whose flights alone exceed the target.
+constexpr LinkProfile kLatencyBoundLink{.latency_target_ms = 1};
+
 // The low `ring_bits` bits of each element of one input take every pair of shares.
 BySide<testing::Words> enumerate_shares(unsigned ring_bits) {
   BySide<testing::Words> shares;
@@ -78,19 +81,20 @@ TEST(GroupMaximumTest, LongWindowsAreExactOnEveryLink) {
                                build_pool_model({length, 5, 1}, {axis, {2, 2}}, seed % 2 == 1)};
     for (const model::CompiledModel& model : models) {
       testing::expect_exact_result(model, seed / 2 % 2 == 0 ? Mode::kPair : Mode::kDealer, seed,
-                                   {.round_trip_ms = seed / 4 % 2 == 0 ? 30U : 0U});
+                                   seed / 4 % 3 == 0 ? LinkProfile() : kLatencyBoundLink);
     }
   }
   for (const Mode mode : {Mode::kDealer, Mode::kPair}) {
     testing::expect_exact_result(model::testing::widen_rings(build_pool_model({33, 40, 1}, {{33}, {40}}, true), 38, 1),
-                                 mode, 1);
+                                 mode, 1, kLatencyBoundLink);
   }
 }
 
 // A binary tournament takes 19.
 TEST(GroupMaximumTest, RowOfASoftmaxTakesFewFlights) {
   const model::CompiledModel model = build_pool_model({197, 197, 6}, {.columns = {.size = 197}}, true);
-  EXPECT_LE((*create_plan(model.manifest.program, Mode::kPair))->node_costs[1].flight_count, 12);
+  EXPECT_LE(
+      (*create_plan(model.manifest.program, Mode::kPair, SIZE_MAX, kLatencyBoundLink))->node_costs[1].flight_count, 12);
 }
 
 }  // namespace
