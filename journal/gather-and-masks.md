@@ -38,4 +38,5 @@ Intel family 6, so the times are no latencies of an idle pair. They are of the s
 |---|---|---|---|---|---|---|
 | U-Net | 105 | 96, 41 | 2.2 | 4.6 to 4.7 | 2.2 to 2.3 | 2.4 |
 | MobileNetV3-L | 356 | 213, 54 | 6.6 | 11.1 to 11.7 | 7.8 to 7.9 | 6.0 |
+| EfficientNet-B0 | 560 | 620, 115 | 11.8 | 24.7 to 25.7 | 15.7 to 15.8 | 14.6 |
 | ConvNeXt-T | 519 | 570, 275 | 10.9 | 21.8 to 22.3 | Not run | 10.6 |

@@ -10,7 +10,7 @@ Squeeze-and-excitation, LayerNorm and attention multiply two activations. A conv
 
 | Option | Result |
 |---|---|
-| The convolution's single product, `(F + 2 B_i) (E + 2 A_i) / 2` | Needs `C` to include `A_i B_i`, and a spare bit. Products are under 5% of any model's multiplications, so halving them gains nothing |
+| The convolution's single product, `(F + 2 B_i) (E + 2 A_i) / 2` | Needs `C` to include `A_i B_i`, and a spare bit. Products are at most 8% of these models' multiplications (formula), so halving them gains little |
 | **`(x_i + e_j) y_i + A_i f_j`** | Chosen. `C` has only the cross terms, which is what OTs give. One formula serves all three kinds, and a sum of squares sends one message |
 | No triple: the trees' corrections online, on the shares themselves | The same total bytes and no stored `A`, but 140 instead of 38 bits per element and all AES work on the critical path (formula) |
 
