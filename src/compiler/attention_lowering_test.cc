@@ -69,18 +69,19 @@ class AttentionProgram {
     const auto get_vector = [&](size_t row, size_t token) {
       return &input[(row * token_count_ + token) * kChannelCount + head * kHeadSize];
     };
-    std::vector<double> logits;
+    std::vector<double> logits(token_count_);
     for (size_t key = 0; key < token_count_; ++key) {
-      logits.push_back(logit_scale_ * std::inner_product(get_vector(0, query), get_vector(0, query) + kHeadSize,
-                                                         get_vector(1, key), 0.0));
+      logits[key] = logit_scale_ *
+                    std::inner_product(get_vector(0, query), get_vector(0, query) + kHeadSize, get_vector(1, key), 0.0);
     }
     const double maximum = std::ranges::max(logits);
     std::ranges::transform(logits, logits.begin(), [&](double logit) { return std::exp(logit - maximum); });
     const double total = std::reduce(logits.begin(), logits.end());
     std::vector<double> result(kHeadSize);
-    for (size_t index = 0; index < token_count_ * result.size(); ++index) {
-      result[index % kHeadSize] +=
-          logits[index / kHeadSize] / total * get_vector(2, index / kHeadSize)[index % kHeadSize];
+    for (size_t key = 0; key < token_count_; ++key) {
+      for (size_t channel = 0; channel < kHeadSize; ++channel) {
+        result[channel] += logits[key] / total * get_vector(2, key)[channel];
+      }
     }
     return result;
   }

@@ -16,10 +16,10 @@ model::CompiledModel build_constant_products() {
   model::testing::ModelBuilder builder(/*seed=*/1, {2, 2, 1});
   const model::TensorIndex factor = builder.add_constant({3, 20, 20}, /*is_per_element=*/true);
   const model::TensorIndex scalars = builder.add_constant({1, 1, 20}, /*is_per_element=*/true);
-  model::CompiledModel model =
-      std::move(builder).build_model("products", {builder.add_product(Kind::kBroadcast, {factor, factor}),
-                                                  builder.add_product(Kind::kBroadcast, {factor, scalars}),
-                                                  builder.add_product(Kind::kSumOfSquares, {factor})});
+  const std::vector<model::TensorIndex> outputs = {builder.add_product(Kind::kBroadcast, {factor, factor}),
+                                                   builder.add_product(Kind::kBroadcast, {factor, scalars}),
+                                                   builder.add_product(Kind::kSumOfSquares, {factor})};
+  model::CompiledModel model = std::move(builder).build_model("products", outputs);
   for (model::Output& output : model.manifest.program.outputs) {
     output.ring_bits = 32;
   }

@@ -17,7 +17,7 @@ size_t count_record_ot_blocks(const PadRecord& record, Role receiver_role) {
   return record.pads.block_count * record.gate->get_slot_indexes(record.get_side(receiver_role)).size();
 }
 
-// The sizes of the chunks and of the guard chunks, with 0 for those that store_mask() and store_product() do not fill.
+// The sizes of the chunks and of the guard chunks, with 0 for those that the lattice exchange does not fill.
 std::array<std::vector<size_t>, 2> list_triple_chunk_sizes(const PairBundleLayout& layout, Role role) {
   const std::array all_sizes{&layout.chunk_byte_counts[role], &layout.guard_chunk_byte_counts[role]};
   std::array sizes{std::vector<size_t>(all_sizes[0]->size()), std::vector<size_t>(all_sizes[1]->size())};
@@ -34,6 +34,11 @@ std::array<std::vector<size_t>, 2> list_triple_chunk_sizes(const PairBundleLayou
   for (const ProductRecord& product : layout.products) {
     add_material(product.share, 0);
     add_material(product.guard_bits.value_or(Material()), 0);
+  }
+  for (const MatrixRecord& matrix : layout.matrices) {
+    for (const Material& material : {matrix.masks[kLeftMask], matrix.masks[kRightMask], matrix.product.share}) {
+      add_material(material, 0);
+    }
   }
   for (const GuardRecord& guard : layout.guards) {
     add_material(guard.guard_bits, 1);

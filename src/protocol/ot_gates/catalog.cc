@@ -121,6 +121,7 @@ std::shared_ptr<const OtGate> create_ot_conjunction_gate(unsigned ring_bits, siz
   const auto describe = [=](OtGateBuilder& builder) {
     Formula formula(builder);
     std::vector<Form> conditions;
+    conditions.reserve(condition_count);
     for (unsigned index = 0; index < condition_count; ++index) {
       conditions.push_back(formula.add_input(extract_plane(builder.get_input(1), kConditionStride * index)));
     }

@@ -69,8 +69,8 @@ TEST(GroupMaximumTest, ConjunctionGateIsExactForEveryPairOfConditionShares) {
 model::CompiledModel build_pool_model(ring::Shape shape, ring::Window window, bool has_ties) {
   model::testing::ModelBuilder builder(/*seed=*/1, shape, {0, has_ties ? 40 : 255});
   const model::TensorIndex input = has_ties ? 0 : builder.add_convolution(0, 2, model::testing::make_window(1));
-  const model::TensorIndex pool = builder.add_max_pool(input, window);
-  return std::move(builder).build_model("pool", {builder.add_requantize(pool, 14, -8192)});
+  const model::TensorIndex output = builder.add_requantize(builder.add_max_pool(input, window), 14, -8192);
+  return std::move(builder).build_model("pool", {output});
 }
 
 TEST(GroupMaximumTest, LongWindowsAreExactOnEveryLink) {

@@ -133,6 +133,7 @@ size_t compute_view_rank(const TripleExchange& exchange, unsigned ring_bits, siz
   for (size_t run_index = 0; run_index < run_count; ++run_index) {
     const ExchangeRun run = run_exchange(exchange, create_random_pads(0), create_random_pads(1 + run_index));
     std::vector<bool> bits;
+    bits.reserve(rows.size());
     for (size_t index = 0; index < 8 * run.messages[kRole0].size(); ++index) {
       bits.push_back((run.messages[kRole0][index / 8] >> index % 8 & 1) != 0);
     }

@@ -187,6 +187,7 @@ Result<MatrixPlan> MatrixPlan::create(const protocol::PairBundleLayout& layout, 
   for (const protocol::MatrixRecord& record : layout.matrices) {
     const protocol::MatrixLayout& matrix = record.layout;
     std::vector<lattice::OpeningShape> openings;
+    openings.reserve(matrix.get_head_count());
     for (uint32_t head_index = 0; head_index < matrix.get_head_count(); ++head_index) {
       openings.push_back({matrix.convolution.input, matrix.ring_bits, {{head_index, 0}}});
     }

@@ -44,12 +44,14 @@ class MatrixPair {
   // Returns each role's chunks.
   protocol::ByRole<std::vector<Buffer>> generate_bundle(const pipeline::testing::MessageHook& hook = nullptr) {
     const auto create_draft = [&](protocol::Role role) {
-      return std::make_shared<protocol::BundleDraft>(get_plan().pair_bundle, role);
+      return std::make_shared<protocol::BundleDraft>(get_plan().pair_bundle, role,
+                                                     protocol::BundleDraft::Pads::kDeferred);
     };
     const std::array drafts = {create_draft(0), create_draft(1)};
     TripleJob first(digests_[0], 0, drafts[0], random_);
     TripleJob second(digests_[1], 1, drafts[1], random_);
     run_jobs(first, second, hook);
+    std::ranges::for_each(drafts, &protocol::BundleDraft::allocate_pads);
     protocol::testing::store_ideal_pads({drafts[0].get(), drafts[1].get()}, random_);
     GuardBitJob first_guard(drafts[0]);
     GuardBitJob second_guard(drafts[1]);
