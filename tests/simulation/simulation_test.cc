@@ -35,6 +35,7 @@ TEST_F(SimulationTest, ModelWithGathersAndProductsKeepsThePromisesUnderRandomFau
     scenario.model_kind = ModelKind::kProducts;
     // The drawn limits and links suit only smaller models.
     scenario.server = scenario_.server;
+    scenario.server.pool_triple_count = seed / 2 % 2 * scenario.server.pool_bundle_count;
     scenario.peer_link = {.delay = 1ms};
     scenario.contention.reset();
     const Outcome outcome = run_scenario(scenario);

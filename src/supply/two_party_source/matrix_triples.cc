@@ -21,7 +21,7 @@ class MatrixTriples::Exchange {
 
 namespace {
 
-using Stage = MatrixTriples::Exchange::Stage;
+using MatrixStage = MatrixTriples::Exchange::Stage;
 
 static_assert(protocol::kMaxMatrixRingBits == lattice::kMaxRingBits);
 
@@ -57,7 +57,7 @@ class LatticeExchange final : public MatrixTriples::Exchange {
         right_mask_prg_(random.generate_seed()),
         random_(random.generate_seed()) {}
 
-  Status run_task(Stage stage, size_t task_index, Bytes received, MutableBytes message) override {
+  Status run_task(MatrixStage stage, size_t task_index, Bytes received, MutableBytes message) override {
     switch (stage) {
       case kStartMask:
         mask_.emplace(scheme_, public_seed_, random_);
@@ -150,8 +150,8 @@ class LatticeExchange final : public MatrixTriples::Exchange {
 };
 
 // Appends the tasks of `schedule` after the description's last task, and returns their indexes.
-std::vector<JobTaskIndex> append_schedule(const lattice::Schedule& schedule, Stage stage, uint32_t first_unit_index,
-                                          pipeline::JobDescription& description) {
+std::vector<JobTaskIndex> append_schedule(const lattice::Schedule& schedule, MatrixStage stage,
+                                          uint32_t first_unit_index, pipeline::JobDescription& description) {
   const auto first_index = static_cast<JobTaskIndex>(description.tasks.size());
   std::vector<JobTaskIndex> indexes;
   for (uint32_t index = 0; index < schedule.tasks.size(); ++index) {
@@ -204,7 +204,7 @@ Result<MatrixPlan> MatrixPlan::create(const protocol::PairBundleLayout& layout, 
 }
 
 void MatrixPlan::append_tasks(pipeline::JobDescription& description) const {
-  TWINFER_CHECK(description.stage_names.size() == Stage::kStartMask);
+  TWINFER_CHECK(description.stage_names.size() == MatrixStage::kStartMask);
   description.stage_names.insert(description.stage_names.end(),
                                  {"draw matrix masks", "exchange matrix digests", "start matrix fractions",
                                   "exchange matrix fractions", "check matrix triple"});
@@ -215,15 +215,15 @@ void MatrixPlan::append_tasks(pipeline::JobDescription& description) const {
     if (index >= kMaxRunningExchangeCount) {
       tasks.push_back(last_tasks[index - kMaxRunningExchangeCount]);
     }
-    description.add_task({Stage::kStartMask, unit_index, tasks});
-    tasks = append_schedule(schemes[index]->mask_schedule, Stage::kMaskTask, unit_index, description);
-    description.add_task({Stage::kStartBundle, unit_index, tasks});
-    tasks = append_schedule(schemes[index]->bundle_schedule, Stage::kBundleTask, unit_index, description);
-    last_tasks.push_back(description.add_task({Stage::kFinish, unit_index, tasks}));
+    description.add_task({MatrixStage::kStartMask, unit_index, tasks});
+    tasks = append_schedule(schemes[index]->mask_schedule, MatrixStage::kMaskTask, unit_index, description);
+    description.add_task({MatrixStage::kStartBundle, unit_index, tasks});
+    tasks = append_schedule(schemes[index]->bundle_schedule, MatrixStage::kBundleTask, unit_index, description);
+    last_tasks.push_back(description.add_task({MatrixStage::kFinish, unit_index, tasks}));
   }
 }
 
-bool MatrixPlan::has_task(const pipeline::JobTask& task) { return task.stage_index >= Stage::kStartMask; }
+bool MatrixPlan::has_task(const pipeline::JobTask& task) { return task.stage_index >= MatrixStage::kStartMask; }
 
 size_t MatrixPlan::bound_schedule_bytes() const {
   return std::transform_reduce(schemes.begin(), schemes.end(), size_t{0}, std::plus(), [](const auto& scheme) {
@@ -257,7 +257,7 @@ MatrixTriples::~MatrixTriples() = default;
 Status MatrixTriples::run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) {
   const auto first_unit = std::prev(std::ranges::upper_bound(plan_.first_unit_indexes, task.unit_index));
   return exchanges_[first_unit - plan_.first_unit_indexes.begin()]->run_task(
-      static_cast<Stage>(task.stage_index), task.unit_index - *first_unit, received, message);
+      static_cast<MatrixStage>(task.stage_index), task.unit_index - *first_unit, received, message);
 }
 
 }  // namespace twinfer::supply
