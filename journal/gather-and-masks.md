@@ -40,3 +40,4 @@ Intel family 6, so the times are no latencies of an idle pair. They are of the s
 | MobileNetV3-L | 356 | 213, 54 | 6.6 | 11.1 to 11.7 | 7.8 to 7.9 | 6.0 |
 | EfficientNet-B0 | 560 | 620, 115 | 11.8 | 24.7 to 25.7 | 15.7 to 15.8 | 14.6 |
 | ConvNeXt-T | 519 | 570, 275 | 10.9 | 21.8 to 22.3 | Not run | 10.6 |
+| ViT-Ti/16 | 753 | 402, 243 | 13.5 | 23.6 to 23.7 | Not run | 9.5 |

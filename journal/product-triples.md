@@ -72,8 +72,8 @@ Not built: triples for the narrow shares with a correction for their carry, whic
 |---|---|
 | Scalar triples | Over 60 for `Q K^T` alone |
 | One digest per key token | 5 for `Q K^T` alone |
-| The study's: one digest for several heads, with prescribed zeros outside each head's channels | 3.4. It needs a new kind of tile |
-| **One digest for several columns of one head, as the taps of a padded window** | About 3.3. It is an ordinary convolution, so `src/lattice` did not change |
+| The study's: one digest for several heads, with prescribed zeros outside each head's channels | 3.4 with the openings. It needs a new kind of tile |
+| **One digest for several columns of one head, as the taps of a padded window** | 3.3, and 3.7 with the openings. It is an ordinary convolution, so `src/lattice` did not change |
 
 The review of the study ran an attack on a digest that covers two Products: a deviating server shifts its key, a gate turns the first product into the second one's factor, and
 the digest becomes an encryption of a function of its own secret. One coefficient then fell into a fixed half in 0.4% of the trials for `x = 0` and 11% to 13% for `x = ±2^24`, against 50% with separate digests.
@@ -86,3 +86,8 @@ The guard bits of a matrix's `C` go through the records of the convolutions. Thr
 Intervals gave a LayerNorm's product a ring of over 50 bits and a clamp. The study enumerates every table entry for three fixed patterns. `norm_bounds.cc` instead bisects the
 range of the sum where the bound is worst. That accepts any sum of splines, and needs no rule that their windows are disjoint.
 A first version rounded `sqrt(v)` up to an integer, which cost 27% for sums near 5. With a fixed-point root the bounds are within 20% of the largest values that the test finds.
+
+## A missed allocation
+
+A bundle whose triples are stocked before its pads allocates only the listed kinds of material. That list and the matrix triples were written at the same time, so
+a real pair aborted at its first attention layer. The unit test and the simulator's scenario now use deferred pads.
