@@ -154,6 +154,10 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
             {source, roots[index], gain, estimate_residual_bit_budget(graph, node, max_ring_bits)});
         layers[source].outgoing.push_back(layer.incoming.back());
       }
+    } else if (node.kind == NodeKind::kThreshold) {
+      for (const NodeIndex source : sources) {
+        layers[source].activation_cost += costs.compared_bit * node.get_position_count();
+      }
     } else if (node.kind == NodeKind::kMaxPool) {
       const auto& [rows, columns] = node.window;
       for (const NodeIndex source : sources) {

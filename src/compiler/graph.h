@@ -35,6 +35,7 @@ enum class NodeKind {
   kTruncation,        // The identity. Multiplies the scale of each channel by the same power of two.
   kCentering,         // Subtracts the mean of the channels at each position.
   kInverseDeviation,  // 1 / sqrt(the mean square of the channels + epsilon), at each position.
+  kThreshold,         // Clamps each channel on one side, and subtracts the result for 0. Keeps its input's scales.
 };
 
 // A kTruncation omits its clamp if its proved interval is at most this multiple of its range.
@@ -68,6 +69,7 @@ struct GraphNode {
   // Of a kResampling.
   AxisMap row_map;
   AxisMap column_map;
+  Matrix limits;  // Of a kThreshold: a row of lower and one of upper limits. One of each pair is infinite.
   double epsilon = 0;  // Of a kInverseDeviation.
   // All channels of the kRescale have one range, so that they can be added without secret weights.
   bool has_uniform_range = false;

@@ -4,6 +4,7 @@
 
 #include "compiler/headroom.h"
 #include "compiler/rewrites.h"
+#include "compiler/thresholds.h"
 #include "compiler/weightless_lowering.h"
 
 namespace twinfer::compiler {
@@ -137,6 +138,8 @@ class Quantizer {
         return lower_truncation(builder_, node, input, static_cast<int>(std::lround(std::log2(ratio))),
                                 precisions_[index].activation_bits + precisions_[index].guard_bits);
       }
+      case NodeKind::kThreshold:
+        return lower_threshold(builder_, node, input, get_activation_scales(index));
       case NodeKind::kCentering:
         return lower_centering(builder_, node, input);
       case NodeKind::kInverseDeviation:

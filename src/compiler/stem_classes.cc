@@ -146,9 +146,7 @@ Graph split_stems(Graph graph, std::span<const model::OutputDescription> outputs
     }
     return index;
   });
-  return rebuild_graph(std::move(graph), [](Graph& result, GraphNode node, const NodeOrigin&) {
-    return result.add_node(std::move(node));
-  });
+  return remove_unused_nodes(std::move(graph));
 }
 
 void fill_stem_ranges(const Graph& graph, Ranges& ranges) {

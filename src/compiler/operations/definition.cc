@@ -31,6 +31,8 @@ const FloatOperation& get_float_operation(NodeKind kind) {
       return get_centering_operation();
     case NodeKind::kInverseDeviation:
       return get_inverse_deviation_operation();
+    case NodeKind::kThreshold:
+      return get_threshold_operation();
     case NodeKind::kInput:
       break;
   }

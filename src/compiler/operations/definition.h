@@ -93,6 +93,7 @@ const FloatOperation& get_relu_operation();
 const FloatOperation& get_resampling_operation();
 const FloatOperation& get_rescale_operation();
 const FloatOperation& get_sum_operation();
+const FloatOperation& get_threshold_operation();
 const FloatOperation& get_truncation_operation();
 
 inline Matrix create_tensor(const ring::Shape& shape, float value) {
