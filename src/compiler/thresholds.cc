@@ -114,19 +114,21 @@ Graph replace_with_thresholds(Graph graph) {
   return remove_unused_nodes(std::move(graph));
 }
 
-model::TensorIndex lower_threshold(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input,
-                                   const ChannelVector& scales) {
+LoweredThreshold lower_threshold(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input,
+                                 const ChannelVector& scales, const ChannelVector& active_fractions) {
   const model::ChannelBounds& bounds = builder.get_bounds(input);
   uint64_t max_width = 2;
   for (const model::Interval& interval : bounds) {
-    max_width = std::max<uint64_t>(max_width, interval.maximum - interval.minimum);
+    max_width = std::max<uint64_t>(max_width, std::max<int64_t>(interval.maximum, 0) - std::min<int64_t>(interval.minimum, 0));
   }
   // An activation has both ends of its range, so a threshold at either one would take another bit.
   const auto max_difference = static_cast<int64_t>(std::bit_ceil(max_width)) - 1;
   Eigen::Array<double, model::Threshold::kRowCount, Eigen::Dynamic, Eigen::RowMajor> rows(model::Threshold::kRowCount,
                                                                                           scales.size());
+  ChannelVector mean_errors(scales.size());
   for (Eigen::Index channel = 0; channel < scales.size(); ++channel) {
-    const auto [minimum, maximum] = bounds[channel];
+    const int64_t minimum = std::min<int64_t>(bounds[channel].minimum, 0);
+    const int64_t maximum = std::max<int64_t>(bounds[channel].maximum, 0);
     const bool is_flipped = std::isfinite(node.limits(1, channel));
     const double exact = node.limits(is_flipped ? 1 : 0, channel) / scales[channel];
     const double threshold =
@@ -134,11 +136,22 @@ model::TensorIndex lower_threshold(ProgramBuilder& builder, const GraphNode& nod
                            static_cast<double>(std::min(maximum, minimum + max_difference)));
     rows(model::Threshold::kThresholds, channel) = threshold;
     rows(model::Threshold::kFlipBits, channel) = is_flipped ? 1 : 0;
-    // The values on the side of 0 stay exact, and those are usually the most.
-    rows(model::Threshold::kOffsets, channel) = (exact < 0) != is_flipped ? threshold : 0;
+    const auto limit_value = [&](double value, double limit) {
+      return is_flipped ? std::min(value, limit) : std::max(value, limit);
+    };
+    rows(model::Threshold::kOffsets, channel) = threshold - limit_value(0, threshold);
+    const auto compute_error = [&](int64_t value) {
+      const auto real = static_cast<double>(value);
+      return (limit_value(real, threshold) - limit_value(0, threshold)) -
+             (limit_value(real, exact) - limit_value(0, exact));
+    };
+    mean_errors[channel] = scales[channel] * std::lerp(compute_error(is_flipped ? maximum : minimum),
+                                                       compute_error(is_flipped ? minimum : maximum),
+                                                       active_fractions[channel]);
   }
-  return builder.add_node(node, model::Threshold{}, {input},
-                          builder.encode_parameters({}, {rows.data(), static_cast<size_t>(rows.size())}));
+  const model::TensorIndex tensor = builder.add_node(
+      node, model::Threshold{}, {input}, builder.encode_parameters({}, {rows.data(), static_cast<size_t>(rows.size())}));
+  return {tensor, std::move(mean_errors)};
 }
 
 }  // namespace twinfer::compiler

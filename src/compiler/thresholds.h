@@ -10,8 +10,13 @@ namespace twinfer::compiler {
 // convolutions without padding. Keeps the function of the rewritten `graph`.
 Graph replace_with_thresholds(Graph graph);
 
+struct LoweredThreshold {
+  model::TensorIndex tensor = 0;
+  ChannelVector mean_errors;  // Of the result against the float node, in real units.
+};
+
 // `input` has `scales`, and so has the result.
-model::TensorIndex lower_threshold(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input,
-                                   const ChannelVector& scales);
+LoweredThreshold lower_threshold(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input,
+                                 const ChannelVector& scales, const ChannelVector& active_fractions);
 
 }  // namespace twinfer::compiler

@@ -58,13 +58,29 @@ TEST(ThresholdsTest, IntegerThresholdsAreLoweredExactlyInTheInputsWidth) {
   builder.add_node(graph.nodes[0], model::Input{.minimum = -8, .maximum = 7, .is_reduced_exactly = true}, {});
   ASSERT_TRUE(builder.update_bounds().is_ok());
   model::Program& program = builder.get_program();
-  program.outputs = {{lower_threshold(builder, *node, 0, ChannelVector::Ones(kThresholdChannelCount))}};
+  const ChannelVector ones = ChannelVector::Ones(kThresholdChannelCount);
+  const LoweredThreshold lowered = lower_threshold(builder, *node, 0, ones, ones / 2);
+  EXPECT_TRUE(lowered.mean_errors.isZero(0));
+  program.outputs = {{lowered.tensor}};
   ASSERT_TRUE(model::assign_bit_widths(program, builder.get_parameters()).is_ok());
   EXPECT_EQ(std::get<model::Threshold>(program.nodes[1].operation).value_bits, 4);
   const std::vector<int32_t> pixels(input.data(), input.data() + input.size());
   const std::vector<uint32_t> words(pixels.begin(), pixels.end());
   EXPECT_EQ(*model::Evaluator::create(program, builder.get_parameters())->evaluate_scan(words),
             std::vector<int64_t>(expected.data(), expected.data() + expected.size()));
+}
+
+TEST(ThresholdsTest, MeanErrorFollowsTheActiveFraction) {
+  GraphNode node{.kind = NodeKind::kThreshold, .shape = {1, 1, 2}};
+  node.limits = Matrix{{2.25F, -INFINITY}, {INFINITY, 2.25F}};
+  ProgramBuilder builder(32);
+  builder.add_node(node, model::Input{.minimum = -8, .maximum = 7, .is_reduced_exactly = true}, {});
+  ASSERT_TRUE(builder.update_bounds().is_ok());
+  // With the threshold 2, the values above it are too large by 0.25, and with the flip bit too small.
+  const ChannelVector errors =
+      lower_threshold(builder, node, 0, ChannelVector::Ones(2), ChannelVector::Constant(2, 0.2)).mean_errors;
+  EXPECT_NEAR(errors[0], 0.25 * 0.2, 1e-9);
+  EXPECT_NEAR(errors[1], -0.25 * 0.8, 1e-9);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Random graphs with the operations that ReLU networks lack.
 #include <gtest/gtest.h>
 
+#include "base/testing/error_matcher.h"
 #include "model/testing/test_models.h"
 #include "model/testing/wide_models.h"
 #include "protocol/testing/lazy_evaluation.h"
@@ -23,14 +24,19 @@ TEST_P(RandomOperationsTest, ProductsAreExactInNarrowAndWideRings) {
     if (seed % 2 == 1) {
       model = model::testing::widen_rings(std::move(model), 38, seed);
     }
-    if (GetParam() == Mode::kDealer || create_plan(model.manifest.program, Mode::kPair).is_ok()) {
-      testing::expect_exact_result(model, GetParam(), seed);
-    }
+    testing::expect_exact_result(model, GetParam(), seed);
   }
 }
 
 TEST_P(RandomOperationsTest, ProductsOfSeveralChunksAreExact) {
-  testing::expect_exact_result(model::testing::build_product_model(1, 72), GetParam(), 1);
+  testing::expect_exact_result(model::testing::build_product_model(1, 48), GetParam(), 1);
+}
+
+TEST(MatrixProductTest, RingAboveTheLatticeLimitNeedsADealer) {
+  const model::CompiledModel model = model::testing::widen_rings(model::testing::build_product_model(1), 39, 1);
+  testing::expect_exact_result(model, Mode::kDealer, 1);
+  EXPECT_THAT(create_plan(model.manifest.program, Mode::kPair),
+              IsError(ErrorCode::kInvalidArgument, "needs a ring of 39 bits, above the limit of 38"));
 }
 
 TEST_P(RandomOperationsTest, SplinesAndTheirRangeBitsAreExactInNarrowAndWideRings) {
@@ -43,9 +49,10 @@ TEST_P(RandomOperationsTest, SplinesAndTheirRangeBitsAreExactInNarrowAndWideRing
       }
     }
     model = model::testing::set_clips(std::move(model), true);
-    testing::expect_exact_result(
-        seed % 2 == 0 ? std::move(model) : model::testing::widen_rings(std::move(model), 38, seed), GetParam(), seed,
-        {.round_trip_ms = seed % 3 == 0 ? 30U : 0U});
+    if (seed % 2 == 1) {
+      model = model::testing::widen_rings(std::move(model), 38, seed);
+    }
+    testing::expect_exact_result(model, GetParam(), seed, {.round_trip_ms = seed % 3 == 0 ? 30U : 0U});
   }
 }
 

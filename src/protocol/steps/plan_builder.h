@@ -25,6 +25,7 @@ class PlanBuilder {
   // Each step has a form for either word type. See visit_word_type().
   unsigned get_word_bits() const { return plan_->word_bits; }
   const GateBackend& get_backend() const { return backend_; }
+  const CostModel& get_cost_model() const { return cost_model_; }
   // For gates of the current node that run in the same flights, on `element_count` elements in total.
   CostWeights get_weights(size_t element_count) const { return cost_model_.get_weights(node_index_, element_count); }
   CostWeights get_weights(const Expression& input) const { return get_weights(input.shape.get_element_count()); }
@@ -61,6 +62,7 @@ class PlanBuilder {
   Material add_product_share();
   // The sum of the products of these Convolution nodes, which are in ascending order and have one shape and ring.
   ProductRecord add_product_sum(std::span<const model::TensorIndex> node_indexes);
+  MatrixRecord add_matrix(const MatrixLayout& layout);
   TripleRecord add_triple(std::shared_ptr<const TripleExchange> exchange, unsigned ring_bits);
 
   Tensor add_input();
@@ -71,6 +73,7 @@ class PlanBuilder {
  private:
   Material add_material(size_t block_count, ByRole<size_t> bytes_per_block);
   void allocate_share(ProductRecord& product);
+  void add_guards(uint32_t layer_index);
   // The record has no material yet.
   PadRecord count_ots(std::shared_ptr<const OtGate> gate, Role first_role, size_t block_count);
   void compute_costs();
