@@ -30,8 +30,8 @@ void ThresholdSensitivity::add_input_gradient(size_t scan, const Matrix& gradien
 // A threshold's error d changes a scan's score by d * (input sum - active fraction * result sum).
 void ThresholdSensitivity::finish_scans(const Graph& graph, NodeIndex index, const Eigen::RowVectorXd& scan_weights,
                                         std::vector<DoubleMatrix>& squared_gradients) {
-  const ChannelVector products = scan_weights * input_sums_.cwiseProduct(result_sums_);
-  const ChannelVector squares = scan_weights * result_sums_.cwiseAbs2();
+  const ChannelVector products = (scan_weights * input_sums_.cwiseProduct(result_sums_)).eval();
+  const ChannelVector squares = (scan_weights * result_sums_.cwiseAbs2()).eval();
   active_fractions_ = (products / squares.max(std::numeric_limits<double>::min())).max(0).min(1);
   add_source_variances(graph, graph.nodes[index].inputs[0],
                        (input_sums_.array() - result_sums_.array().rowwise() * active_fractions_).square(),
