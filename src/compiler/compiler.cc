@@ -146,8 +146,7 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
   Graph graph = fold_input(imported, manifest);
   TWINFER_RETURN_IF_ERROR(remove_rounding(graph, manifest, images, options.tolerance));
   std::ranges::for_each(imported.nodes, [](GraphNode& node) { node.is_rounded = false; });
-  graph = rewrite_graph(std::move(graph));
-  if (!getenv("NOTHR")) graph = replace_with_thresholds(std::move(graph));
+  graph = replace_with_thresholds(rewrite_graph(std::move(graph)));
   TWINFER_RETURN_IF_ERROR(validate_graph_size(graph));
   TWINFER_RETURN_IF_ERROR(model::validate_input_share(graph.nodes[0].shape));
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
