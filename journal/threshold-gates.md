@@ -29,3 +29,21 @@ hoped that the compiler's measured error factor would cover it. It did, with thr
 Now the next bias cancels `rounding error * active fraction`. The fraction is the least-squares fit of the gradient's sum over the active elements to its sum
 over all. What remains counts toward the variance of the input's rounding, so the allocator gives exactly those tensors more bits.
 
+## Figures
+
+A briefly trained DenseNet-121 from `tools/export_test_models.py`, with short fractions, by `twinfer model inspect` on the default link. One compilation each.
+
+| | MB each way | OTs | Flights | MB per weight mask | With dealers: MB; dealer MB | Predicted miss rate |
+|---|---|---|---|---|---|---|
+| `Requantize` | 332.3 | 775M | 384 | 1,101 | 118; 522 | 8e-6 |
+| `Threshold`, uncorrected | 332.3 | 723M | 405 | 529 | 163; 466 | 4e-5 |
+| **`Threshold`, corrected**, and with long gates | **287.6** | **611M** | 391 | **482** | 141; 386 | 1e-5 |
+
+Long gates account for 6 MB of the second row's bytes. On 310 test scans, 1,000 perturbed copies and 500 with devices, the RMS score errors are 0.0013, 0.0012
+and 0.0010. No scan missed the tolerance or lost its score.
+
+## What remains
+
+- With dealers, the online bytes grow by a fifth, and the dealer's fall by a quarter. A form on the dealer's tables would save about 30 MB online (counted).
+- One gate covers all parts of a concatenation, in the width of the widest. A gate per width would save about 1.3 MB (counted).
+- The result is not clamped, so the next convolution's ring has about two more bits of headroom.
