@@ -48,8 +48,9 @@ Graph rebuild_graph(Graph graph, Function emit_node) {
 }
 
 inline Graph remove_unused_nodes(Graph graph) {
-  return rebuild_graph(std::move(graph),
-                       [](Graph& result, GraphNode node, const NodeOrigin&) { return result.add_node(std::move(node)); });
+  return rebuild_graph(std::move(graph), [](Graph& result, GraphNode node, const NodeOrigin&) {
+    return result.add_node(std::move(node));
+  });
 }
 
 }  // namespace twinfer::compiler

@@ -5,8 +5,8 @@
 #include "compiler/headroom.h"
 #include "compiler/operations/convolution.h"
 #include "compiler/rewrites.h"
-#include "compiler/thresholds.h"
 #include "compiler/spline_fitting.h"
+#include "compiler/thresholds.h"
 #include "compiler/weightless_lowering.h"
 
 namespace twinfer::compiler {

@@ -119,7 +119,8 @@ LoweredThreshold lower_threshold(ProgramBuilder& builder, const GraphNode& node,
   const model::ChannelBounds& bounds = builder.get_bounds(input);
   uint64_t max_width = 2;
   for (const model::Interval& interval : bounds) {
-    max_width = std::max<uint64_t>(max_width, std::max<int64_t>(interval.maximum, 0) - std::min<int64_t>(interval.minimum, 0));
+    max_width =
+        std::max<uint64_t>(max_width, std::max<int64_t>(interval.maximum, 0) - std::min<int64_t>(interval.minimum, 0));
   }
   // An activation has both ends of its range, so a threshold at either one would take another bit.
   const auto max_difference = static_cast<int64_t>(std::bit_ceil(max_width)) - 1;
@@ -145,12 +146,13 @@ LoweredThreshold lower_threshold(ProgramBuilder& builder, const GraphNode& node,
       return (limit_value(real, threshold) - limit_value(0, threshold)) -
              (limit_value(real, exact) - limit_value(0, exact));
     };
-    mean_errors[channel] = scales[channel] * std::lerp(compute_error(is_flipped ? maximum : minimum),
-                                                       compute_error(is_flipped ? minimum : maximum),
-                                                       active_fractions[channel]);
+    mean_errors[channel] =
+        scales[channel] * std::lerp(compute_error(is_flipped ? maximum : minimum),
+                                    compute_error(is_flipped ? minimum : maximum), active_fractions[channel]);
   }
-  const model::TensorIndex tensor = builder.add_node(
-      node, model::Threshold{}, {input}, builder.encode_parameters({}, {rows.data(), static_cast<size_t>(rows.size())}));
+  const model::TensorIndex tensor =
+      builder.add_node(node, model::Threshold{}, {input},
+                       builder.encode_parameters({}, {rows.data(), static_cast<size_t>(rows.size())}));
   return {tensor, std::move(mean_errors)};
 }
 

@@ -20,12 +20,13 @@ Graph create_normalized_graph(uint32_t padding) {
   const NodeIndex relu = graph.add_relu("relu", graph.add_affine_map("norm", input, factors, offsets));
   const ring::WindowAxis axis{.size = 1 + 2 * padding, .pad_begin = padding};
   graph.outputs.push_back(
-      {.node = graph.add_node({.kind = NodeKind::kConvolution,
-                               .inputs = {graph.add_concatenation("all", {input, relu})},
-                               .shape = {4, 4, 3},
-                               .window = {axis, axis},
-                               .weights = Matrix::Random(Eigen::Index{2} * kThresholdChannelCount * axis.size * axis.size, 3),
-                               .bias = Matrix::Random(1, 3)})});
+      {.node = graph.add_node(
+           {.kind = NodeKind::kConvolution,
+            .inputs = {graph.add_concatenation("all", {input, relu})},
+            .shape = {4, 4, 3},
+            .window = {axis, axis},
+            .weights = Matrix::Random(Eigen::Index{2} * kThresholdChannelCount * axis.size * axis.size, 3),
+            .bias = Matrix::Random(1, 3)})});
   return graph;
 }
 
