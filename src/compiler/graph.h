@@ -36,6 +36,7 @@ enum class NodeKind {
   kCentering,   // Subtracts the mean of the channels at each position.
   kGrouping,    // Gives each group of channels one position, with all its elements as the channels, or the reverse.
   kInverseDeviation,  // 1 / sqrt(the mean square of the channels + epsilon), at each position.
+  kThreshold,         // Clamps each channel on one side, and subtracts the result for 0. Keeps its input's scales.
 };
 
 // A kTruncation omits its clamp if its proved interval is at most this multiple of its range.
@@ -69,6 +70,7 @@ struct GraphNode {
   // Of a kResampling.
   AxisMap row_map;
   AxisMap column_map;
+  Matrix limits;  // Of a kThreshold: a row of lower and one of upper limits. One of each pair is infinite.
   // Of a kGrouping: the shape that is not grouped. Its input has one range.
   ring::Shape image_shape;
   bool is_reversed = false;

@@ -6,6 +6,7 @@
 #include "compiler/operations/convolution.h"
 #include "compiler/rewrites.h"
 #include "compiler/spline_fitting.h"
+#include "compiler/thresholds.h"
 #include "compiler/weightless_lowering.h"
 
 namespace twinfer::compiler {
@@ -122,6 +123,7 @@ class Quantizer {
       case NodeKind::kConcatenation: {
         std::vector<TensorIndex> parts(node.inputs.size());
         std::ranges::transform(node.inputs, parts.begin(), [&](NodeIndex part) { return result_.tensors[part]; });
+        join_mean_errors(index);
         return add_node(index, model::Concatenation{}, std::move(parts));
       }
       case NodeKind::kAdd:
@@ -129,6 +131,7 @@ class Quantizer {
       case NodeKind::kMaxPool:
         return add_node(index, model::MaxPool{node.window}, {input});
       case NodeKind::kAveragePool:
+        join_mean_errors(index);
         return lower_average_pool(builder_, node, input);
       case NodeKind::kResampling:
         return lower_resampling(builder_, node, input);
@@ -140,6 +143,12 @@ class Quantizer {
         const double ratio = get_activation_scales(index)[0] / get_activation_scales(node.inputs[0])[0];
         return lower_truncation(builder_, node, input, static_cast<int>(std::lround(std::log2(ratio))),
                                 precisions_[index].activation_bits + precisions_[index].guard_bits);
+      }
+      case NodeKind::kThreshold: {
+        LoweredThreshold lowered = lower_threshold(builder_, node, input, get_activation_scales(index),
+                                                   sensitivity_.thresholds.at(index).get_active_fractions());
+        mean_errors_[index] = std::move(lowered.mean_errors);
+        return lowered.tensor;
       }
       case NodeKind::kGrouping:
         return lower_grouping(builder_, node, input);
@@ -178,6 +187,17 @@ class Quantizer {
     }
     return results.size() == 1 ? results[0]
                                : add_node(index, model::WeightedSum{std::vector(results.size(), 1)}, results);
+  }
+
+  void join_mean_errors(NodeIndex index) {
+    const GraphNode& node = graph_.nodes[index];
+    for (Index first_channel = 0; const NodeIndex input : node.inputs) {
+      if (const ChannelVector& errors = mean_errors_[input]; errors.size() > 0) {
+        mean_errors_[index].conservativeResizeLike(ChannelVector::Zero(node.shape.channel_count));
+        mean_errors_[index].segment(first_channel, errors.size()) = errors;
+      }
+      first_channel += graph_.nodes[input].shape.channel_count;
+    }
   }
 
   // A convolution's bias, less the effect of its input's mean errors. Padding makes that differ near the borders.
@@ -364,7 +384,7 @@ class Quantizer {
   std::vector<NodeIndex> roots_;
   std::vector<std::vector<NodeIndex>> channel_sources_;
   ProgramBuilder builder_;
-  // Indexed by node. See SplineSensitivity::compute_mean_errors().
+  // Indexed by node. Empty, or the mean error of each channel, which the next bias cancels.
   std::vector<ChannelVector> mean_errors_ = std::vector<ChannelVector>(graph_.nodes.size());
   QuantizedGraph result_;
 };
