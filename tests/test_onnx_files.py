@@ -103,18 +103,20 @@ def test_outputs_keep_their_own_activations(compile_model, compute_logits, get_r
     assert abs(compute_logits(unseen_scans)[:, :3] - expected[:, :3]).max() <= 3 * TOLERANCE
 
 
-def test_attention_after_an_unsupported_node_is_listed(get_refusal, tmp_path):
+def test_only_independent_problems_after_an_unsupported_node_are_listed(get_refusal, tmp_path):
     builder = GraphBuilder()
     tensor = builder.add_node("Cos", builder.add_stem())
-    products = []
+    roundings = []
     for _ in range(65):
         features = builder.add_convolution(tensor, 8, 8, 1, 1)
-        products.append(builder.add_node("MatMul", features, builder.add_node("Sigmoid", features)))
-        size = builder.add_node("Cast", builder.add_node("Shape", products[-1], start=3), to=TensorProto.FLOAT)
-        tensor = builder.add_node("Mul", products[-1], size)
+        roundings.append(
+            builder.add_node("Floor", builder.add_node("Mul", features, builder.add_node("Exp", features)))
+        )
+        size = builder.add_node("Cast", builder.add_node("Shape", roundings[-1], start=3), to=TensorProto.FLOAT)
+        tensor = builder.add_node("Mul", roundings[-1], builder.add_node("Floor", size))
     message = get_refusal(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(tensor)))
     assert "66 node(s)" in message
-    assert all(f"{product} (MatMul): a matrix product of two" in message for product in products)
+    assert all(f"{rounding} (Floor): the operator is supported only on constants" in message for rounding in roundings)
 
 
 def build_dense_block(layer_count):

@@ -152,7 +152,7 @@ def test_vector_gets_several_tables_for_a_tight_tolerance(compile_model, compute
     assert abs(compute_logits(unseen_scans) - compute_float_logits(path, unseen_scans)).max() <= 1e-4
 
 
-def test_amplified_constant_channels_get_a_corrected_bias(assert_scores, tmp_path):
+def test_amplified_constant_channels_get_a_corrected_bias(assert_scores, run_twinfer, tmp_path):
     """As in EfficientNet, channels stay near the minimum of SiLU, and the next layer amplifies their small changes."""
     builder = GraphBuilder()
     inputs = builder.add_node(
@@ -168,6 +168,9 @@ def test_amplified_constant_channels_get_a_corrected_bias(assert_scores, tmp_pat
             builder.add_classifier(builder.add_node("Relu", builder.add_convolution(changes, 8, 8, 1, 1))),
         )
     )
+    description = json.loads(run_twinfer("model", "inspect", tmp_path / "model.twm", "--json").stdout)
+    (spline,) = (node["spline"] for node in description["manifest"]["nodes"] if "spline" in node)
+    assert len(spline["intercepts"]) <= 64  # Without the correction, it takes 256 segments.
 
 
 def add_local_functions(path, functions):

@@ -35,6 +35,8 @@ FINE_TUNED_NAMES = {
     "efficientnet_b0": "timm/efficientnet_b0.ra_in1k",
     "mobilenet_v3": "timm/mobilenetv3_large_100.ra_in1k",
     "convnext_tiny": "timm/convnext_tiny.fb_in1k",
+    "vit_tiny": "timm/vit_tiny_patch16_224.augreg_in21k_ft_in1k",
+    "vit_small": "timm/vit_small_patch16_224.augreg_in21k_ft_in1k",
 }
 UNET_NAME = "unet"
 # VGG-11 and SqueezeNet have no batch normalisation and diverge at the others' rate.
@@ -43,6 +45,8 @@ PEAK_LEARNING_RATES = {
     "efficientnet_b0": 3e-4,
     "mobilenet_v3": 3e-4,
     "convnext_tiny": 5e-5,
+    "vit_tiny": 1e-4,
+    "vit_small": 5e-5,
     UNET_NAME: 1e-3,
     "resnet34": 1e-3,
     "densenet121": 1e-3,

@@ -126,7 +126,8 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
       layer.activation_bits = get_spline_bit_range(node, ranges[index][0]);
     } else if (node.kind == NodeKind::kTruncation || node.kind == NodeKind::kInverseDeviation) {
       layer.activation_cost += costs.activation_bit * node.shape.get_element_count();
-      layer.activation_gain = 1;
+      // An attention rounds its weights about as finely as its result.
+      layer.activation_gain = graph.nodes[node.inputs[0]].kind == NodeKind::kAttention ? 2 : 1;
       layer.activation_bits.minimum = kMinFactorBits;
       layers[sources[0]].activation_cost += costs.accumulator_bit * node.shape.get_element_count();
       if (node.kind == NodeKind::kInverseDeviation) {
@@ -142,7 +143,12 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
         factor->activation_cost += costs.opened_bit * node.shape.get_element_count();
         factor->activation_bits.minimum = std::max(factor->activation_bits.minimum, kMinFactorBits);
       }
+    } else if (node.kind == NodeKind::kAttention) {
+      for (const NodeIndex input : node.inputs) {
+        layers[input].activation_cost += costs.opened_bit * graph.nodes[input].shape.get_element_count();
+      }
     } else if (node.is_activation()) {
+      layer.activation_bits.maximum = node.max_activation_bits.value_or(layer.activation_bits.maximum);
       layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
       // A stem with a narrow input only truncates, so its gate costs nothing for the bits above its shift.
       layer.activation_cost +=

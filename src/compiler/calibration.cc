@@ -173,6 +173,7 @@ Result<Calibration> calibrate_ranges(const Graph& graph, const CalibrationInputs
   }
   propagate_ranges(graph, ranges);
   std::vector<ScanClass> scan_classes;
+  scan_classes.reserve(inputs.count);
   for (const Eigen::ArrayXd& outlier_peaks : all_peaks.scans) {
     scan_classes.push_back(classify_scan(graph, ranges, outlier_peaks));
   }
@@ -209,6 +210,8 @@ void propagate_ranges(const Graph& graph, Ranges& ranges) {
     const ChannelVector& input_range = ranges[node.inputs[0]];
     if (node.kind == NodeKind::kTruncation) {
       ranges[index] = input_range * round_up_to_power_of_two((ranges[index] / input_range).maxCoeff());
+    } else if (node.kind == NodeKind::kAttention) {
+      ranges[index] = ranges[node.inputs[2]];
     } else if (node.kind == NodeKind::kGrouping) {
       ranges[index].setConstant(node.shape.channel_count, input_range[0]);
     } else if (node.kind == NodeKind::kProduct) {

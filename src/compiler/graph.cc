@@ -1,6 +1,7 @@
 #include "compiler/graph.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "model/window.h"
@@ -104,6 +105,30 @@ NodeIndex Graph::add_group_normalization(const std::string& name, NodeIndex inpu
   return add_node(std::move(grouping));
 }
 
+NodeIndex Graph::add_attention(const std::string& name, NodeIndex queries, NodeIndex keys, NodeIndex values,
+                               uint32_t head_count) {
+  // Both matrix products take their triples from the lattice, and so have at most 38 bits.
+  constexpr int kMaxLogitBits = 36;
+  constexpr int kMaxValueBits = 15;
+  const ring::Shape shape = nodes[queries].shape;
+  std::vector<NodeIndex> inputs;
+  for (const NodeIndex operand : {queries, keys}) {
+    inputs.push_back(add_uniform_rescale(*this, name + (inputs.empty() ? "/queries" : "/keys"), operand));
+    nodes.back().max_activation_bits =
+        (kMaxLogitBits - static_cast<int>(std::bit_width(shape.channel_count / head_count - 1))) / 2;
+  }
+  inputs.push_back(add_node({.name = name + "/values",
+                             .kind = NodeKind::kRescale,
+                             .inputs = {values},
+                             .shape = nodes[values].shape,
+                             .max_activation_bits = kMaxValueBits}));
+  return add_node({.name = name,
+                   .kind = NodeKind::kAttention,
+                   .inputs = std::move(inputs),
+                   .shape = shape,
+                   .group_count = head_count});
+}
+
 NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inputs) {
   if (inputs.size() == 1) {
     return inputs[0];
@@ -125,8 +150,7 @@ bool Graph::is_affine_map(const GraphNode& node) const {
 }
 
 bool Graph::has_spline_or_product() const {
-  return std::ranges::any_of(
-      nodes, [](const GraphNode& node) { return node.kind == NodeKind::kFunction || node.kind == NodeKind::kProduct; });
+  return has_node(NodeKind::kFunction) || has_node(NodeKind::kProduct) || has_node(NodeKind::kAttention);
 }
 
 std::span<const GraphOutput> Graph::get_score_outputs() const {

@@ -35,6 +35,8 @@ enum class NodeKind {
   kTruncation,  // The identity. Multiplies the scale of each channel by the same power of two.
   kCentering,   // Subtracts the mean of the channels at each position.
   kGrouping,    // Gives each group of channels one position, with all its elements as the channels, or the reverse.
+  kFlattening,  // Lists the positions along one axis.
+  kAttention,   // For each head, softmax(queries * keys^T) * values. The positions are the tokens.
   kInverseDeviation,  // 1 / sqrt(the mean square of the channels + epsilon), at each position.
   kThreshold,         // Clamps each channel on one side, and subtracts the result for 0. Keeps its input's scales.
 };
@@ -48,7 +50,7 @@ struct GraphNode {
   std::vector<NodeIndex> inputs;  // Earlier nodes.
   ring::Shape shape;
   ring::Window window;
-  uint32_t group_count = 1;
+  uint32_t group_count = 1;  // Of a convolution, or the heads of an attention.
   // One row per (window row, window column, input channel within the group), one column per output channel.
   Matrix weights;
   Matrix bias;                   // One row, or one per position.
@@ -77,6 +79,9 @@ struct GraphNode {
   double epsilon = 0;  // Of a kInverseDeviation.
   // All channels of the kRescale have one range, so that they can be added without secret weights.
   bool has_uniform_range = false;
+  // Of a kRescale whose consumer's ring limits its bits.
+  std::optional<int> max_activation_bits;
+  bool is_column_major = false;  // Of a kFlattening.
 
   // Whether the node is the root of a tree of linear nodes.
   bool is_activation() const {
@@ -142,11 +147,15 @@ struct Graph {
   NodeIndex add_normalization(const std::string& name, NodeIndex input, bool subtracts_mean, double epsilon);
   // The same with the mean subtracted, over all positions and each of `group_count` groups of channels.
   NodeIndex add_group_normalization(const std::string& name, NodeIndex input, uint32_t group_count, double epsilon);
+  // The operands have one channel count, and `keys` and `values` the same positions.
+  NodeIndex add_attention(const std::string& name, NodeIndex queries, NodeIndex keys, NodeIndex values,
+                          uint32_t head_count);
   // Returns the input itself if there is only one.
   NodeIndex add_concatenation(std::string name, std::vector<NodeIndex> inputs);
 
   const ring::Shape& get_input_shape(const GraphNode& node) const { return nodes[node.inputs[0]].shape; }
   bool is_affine_map(const GraphNode& node) const;
+  bool has_node(NodeKind kind) const { return std::ranges::count(nodes, kind, &GraphNode::kind) > 0; }
   // Whether a node is a smooth activation or a product, whose ranges often need more than 32 bits.
   bool has_spline_or_product() const;
   bool is_map(const GraphOutput& output) const { return nodes[output.node].get_position_count() > 1; }

@@ -199,7 +199,7 @@ ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, uint32
     field.first_pixel += field.step * (map.offset + offset.value_or(0) - axis.pad_begin);
     field.last_pixel += field.step * (map.offset + offset.value_or(axis.dilation * (axis.size - 1)) - axis.pad_begin);
     field.step *= axis.stride * map.step;
-    field.is_global = field.is_global || node.shape.*side == 1;
+    field.is_global = field.is_global || node.shape.*side == 1 || node.kind == NodeKind::kFlattening;
     fields.push_back(field);
   }
   return fields.back();

@@ -79,10 +79,6 @@ void TensorClassifier::add_node(const onnx::NodeProto& proto) {
   }
 }
 
-size_t TensorClassifier::count_computed_inputs(const onnx::NodeProto& proto) const {
-  return std::ranges::count_if(proto.input(), [&](const auto& name) { return is_computed(name); });
-}
-
 bool TensorClassifier::has_shared_input(const onnx::NodeProto& proto) const {
   return std::ranges::any_of(proto.input(), [&](const auto& name) { return is_shared(name); });
 }

@@ -20,7 +20,6 @@ class TensorClassifier {
   bool is_probability(const std::string& name) const { return is_computed(name) && tensors_.at(name).is_probability; }
   // Whether the servers compute `name`.
   bool is_shared(const std::string& name) const { return is_computed(name) && tensors_.at(name).logit_names.empty(); }
-  size_t count_computed_inputs(const onnx::NodeProto& proto) const;
   bool has_shared_input(const onnx::NodeProto& proto) const;
 
  private:

@@ -78,6 +78,14 @@ bool accepts_nan(const OnnxNode& node, int input_index) {
          (type == "Expand" || type == "Identity" || type == "Reshape" || type == "Shape" || type == "Unsqueeze");
 }
 
+void exchange_axes(Axes& axes) {
+  for (Axis& axis : axes) {
+    if (axis.kind == AxisKind::kRow || axis.kind == AxisKind::kColumn) {
+      axis.kind = axis.kind == AxisKind::kRow ? AxisKind::kColumn : AxisKind::kRow;
+    }
+  }
+}
+
 class Importer {
  public:
   Importer(const onnx::GraphProto& proto, int64_t opset, std::filesystem::path model_directory, InputSize input_size)
@@ -197,11 +205,9 @@ class Importer {
     }
     const auto has_failed = [&](const std::string& input) { return !input.empty() && failed_names_.contains(input); };
     if (element_budget_ < 0 || std::ranges::any_of(proto.input(), has_failed)) {
-      // The cause is already reported, but these are problems of their own.
+      // The cause is already reported, but an operator that shares never have is a problem of its own.
       failed_names_.insert(proto.output().begin(), proto.output().end());
-      return type == "MatMul" && classifier_.count_computed_inputs(proto) > 1 ? make_attention_error()
-             : FunctionTracker::can_defer(type)                               ? Status()
-                                                                              : check_shared_inputs(proto);
+      return FunctionTracker::can_defer(type) ? Status() : check_shared_inputs(proto);
     }
     if (track_function(proto, name)) {
       deferred_nodes_[proto.output(0)] = {&proto, name};
@@ -226,7 +232,7 @@ class Importer {
         const FunctionTracker::Expression* deferred = function_tracker_.find_deferred(input_name);
         const auto* tensor =
             std::get_if<TensorValue>(&values_.at(deferred != nullptr ? deferred->argument : input_name));
-        if (tensor == nullptr || tensor->activation || tensor->is_integer) {
+        if (tensor == nullptr || tensor->activation || tensor->is_integer || tensor->attention) {
           return false;
         }
         tensor_rank = tensor->dimensions.size();
@@ -298,6 +304,9 @@ class Importer {
         return make_model_error("input '{}' contains NaN", proto.input(index));
       }
     }
+    if (is_attention_step(node)) {
+      return import_outputs(node, import_attention_step);
+    }
     const bool is_on_shares = !is_scalar || (needs_shares(node) && importers_.contains(type));
     return import_outputs(node, is_on_shares ? importers_.at(type) : import_scalar_operator);
   }
@@ -324,7 +333,7 @@ class Importer {
   // Whether `value` is [batch, channels, columns, rows].
   bool is_transposed_image(const Value& value) const {
     const auto* tensor = std::get_if<TensorValue>(&value);
-    if (tensor == nullptr || !contains_axis(tensor->order, AxisKind::kRow) ||
+    if (tensor == nullptr || tensor->attention || !contains_axis(tensor->order, AxisKind::kRow) ||
         !contains_axis(tensor->order, AxisKind::kColumn)) {
       return false;
     }
@@ -345,10 +354,10 @@ class Importer {
     element_budget_ -= std::ssize(values_);
     for (auto& [name, value] : values_) {
       if (auto* tensor = std::get_if<TensorValue>(&value)) {
-        for (Axis& axis : tensor->order) {
-          if (axis.kind == AxisKind::kRow || axis.kind == AxisKind::kColumn) {
-            axis.kind = axis.kind == AxisKind::kRow ? AxisKind::kColumn : AxisKind::kRow;
-          }
+        exchange_axes(tensor->order);
+        if (tensor->attention) {
+          exchange_axes(tensor->attention->key_positions);
+          std::ranges::for_each(tensor->attention->query_groups, exchange_axes);
         }
       }
     }
@@ -387,6 +396,10 @@ class Importer {
     const auto* tensor = value == values_.end() ? nullptr : std::get_if<TensorValue>(&value->second);
     if (tensor == nullptr) {
       return make_model_error("output '{}' must be computed from the image, by the first output of each node", name);
+    }
+    if (tensor->attention || contains_axis(tensor->order, AxisKind::kChannelPart)) {
+      return make_model_error("output '{}' has the weights of an attention, or channels that a Transpose has split",
+                              name);
     }
     GraphOutput output{shorten_name(name), tensor->node, tensor->activation, tensor->score_functions};
     if (const Status status = prepare_score_functions(graph_, output); !status.is_ok()) {

@@ -74,7 +74,7 @@ class Inliner {
       node.set_name(prefix + (node.name().empty() ? node.op_type() : node.name()));
       for (auto* list : {node.mutable_input(), node.mutable_output()}) {
         for (std::string& name : *list) {
-          name = names.try_emplace(name, prefix + name).first->second;
+          name = names.try_emplace(name, fmt::format("{}{}", prefix, name)).first->second;
           byte_budget_ -= std::ssize(name);
           TWINFER_RETURN_IF_ERROR(check_size());
         }

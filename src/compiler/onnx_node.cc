@@ -123,7 +123,8 @@ Error make_inner_activation_error() {
 
 Error make_attention_error() {
   return make_model_error(
-      "a matrix product of two computed tensors, as in attention, is not supported; use a convolutional network");
+      "a matrix product of two computed tensors is supported only as softmax(Q K^T * scalar) V, over all positions and "
+      "with equal heads. Windows, masks, position biases and constant queries are not");
 }
 
 Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t channel_count) {

@@ -34,6 +34,12 @@ Result<TensorValue> resample_axes(const OnnxNode& node, Graph& graph, const Tens
 // Repeats the channels, rows and columns of which `input` has one and `shape` several.
 Result<NodeIndex> broadcast_node(const OnnxNode& node, Graph& graph, NodeIndex input, const ring::Shape& shape);
 
+// Whether the node is a MatMul of two computed tensors, or reads the result of one that is not yet an attention.
+bool is_attention_step(const OnnxNode& node);
+Result<Value> import_attention_step(const OnnxNode& node, Graph& graph);
+// A Concat of a computed tensor and a constant, such as a class token, along `axis`, which holds the positions.
+Result<Value> add_constant_tokens(const OnnxNode& node, Graph& graph, size_t axis);
+
 // The softmax of the channels, or its logarithm, on shares.
 Result<NodeIndex> add_softmax(const OnnxNode& node, Graph& graph, NodeIndex input, bool is_logarithm);
 

@@ -58,6 +58,29 @@ Result<TensorValue> select_channels(const OnnxNode& node, Graph& graph, TensorVa
   return tensor;
 }
 
+// Selects among the values of one digit of the channel index, such as queries, keys and values.
+Result<TensorValue> select_channel_part(const OnnxNode& node, Graph& graph, const TensorValue& tensor,
+                                        std::vector<Axes> groups, size_t axis, const Dimensions& indices) {
+  const Axis part = groups[axis][0];
+  const int64_t outer_count = graph.nodes[tensor.node].shape.channel_count / (part.size * part.stride);
+  TWINFER_RETURN_IF_ERROR(node.check_result_size({outer_count, std::ssize(indices), part.stride}));
+  Dimensions channels;
+  for (int64_t outer = 0; outer < outer_count; ++outer) {
+    for (const int64_t index : indices) {
+      std::ranges::copy(create_sequence((outer * part.size + index) * part.stride, part.stride),
+                        std::back_inserter(channels));
+    }
+  }
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue result, select_channels(node, graph, tensor, channels));
+  for (Axes& group : groups) {
+    for (Axis& other : group) {
+      other.stride = other.stride > part.stride ? other.stride / part.size * std::ssize(indices) : other.stride;
+    }
+  }
+  groups[axis][0].size = std::ssize(indices);
+  return result.replace_view(create_view(result.node, groups));
+}
+
 Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const TensorValue& tensor, size_t axis,
                                        const Dimensions& indices) {
   if (indices == create_sequence(0, tensor.dimensions[axis])) {
@@ -66,7 +89,10 @@ Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const
   if (indices.empty()) {
     return make_model_error("the selection along axis {} is empty", axis);
   }
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(tensor));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_channel_parts(tensor));
+  if (groups[axis].size() == 1 && groups[axis][0].kind == AxisKind::kChannelPart) {
+    return select_channel_part(node, graph, tensor, std::move(groups), axis, indices);
+  }
   if (holds_channels(groups[axis], graph.nodes[tensor.node].shape)) {
     TWINFER_ASSIGN_OR_RETURN(const TensorValue result, select_channels(node, graph, tensor, indices));
     groups[axis] = {{AxisKind::kChannel, std::ssize(indices)}};

@@ -138,7 +138,7 @@ Result<Value> import_transpose(const OnnxNode& node, Graph& /*graph*/) {
                                  permute_items(compute_strides(input), permutation)));
   }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue tensor, node.get_view(0));
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_axes(tensor));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_channel_parts(tensor));
   return Value(tensor.replace_view(create_view(tensor.node, permute_items(groups, permutation))));
 }
 
@@ -203,6 +203,9 @@ Result<Value> import_concatenation(const OnnxNode& node, Graph& graph) {
     total_size += input[axis];
   }
   dimensions[axis] = total_size;
+  if (node.inputs.size() == 2 && node.is_constant(0) != node.is_constant(1)) {
+    return add_constant_tokens(node, graph, axis);
+  }
   if (!node.is_constant(0)) {
     TWINFER_RETURN_IF_ERROR(count_elements(dimensions));
     const std::optional<TensorValue> stack = stack_tensors(node, graph, axis);

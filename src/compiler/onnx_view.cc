@@ -5,6 +5,14 @@
 #include <algorithm>
 
 namespace twinfer::compiler {
+namespace {
+
+Error make_split_axis_error(const TensorValue& tensor) {
+  return make_model_error("the input was reshaped to [{}], which splits the channels, rows or columns",
+                          fmt::join(tensor.dimensions, ", "));
+}
+
+}  // namespace
 
 int64_t TensorValue::get_batch_size() const {
   const auto found = std::ranges::find(order, AxisKind::kBatch, &Axis::kind);
@@ -16,10 +24,19 @@ TensorValue create_view(NodeIndex node, const std::vector<Axes>& groups) {
   for (size_t index = 0; index < groups.size(); ++index) {
     for (const Axis& axis : groups[index]) {
       view.dimensions[index] *= axis.size;
-      if (axis.size > 1) {
+      if (axis.size == 1) {
+        continue;
+      }
+      if (axis.kind == AxisKind::kChannelPart && !view.order.empty() && view.order.back().kind == axis.kind &&
+          view.order.back().stride == axis.size * axis.stride) {
+        view.order.back() = {axis.kind, view.order.back().size * axis.size, axis.stride};
+      } else {
         view.order.push_back(axis);
       }
     }
+  }
+  if (std::ranges::count(view.order, AxisKind::kChannelPart, &Axis::kind) == 1) {
+    std::ranges::find(view.order, AxisKind::kChannelPart, &Axis::kind)->kind = AxisKind::kChannel;
   }
   return view;
 }
@@ -33,18 +50,33 @@ TensorValue create_image_view(const Graph& graph, NodeIndex node, int64_t batch_
 }
 
 Result<std::vector<Axes>> group_axes(const TensorValue& tensor) {
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_channel_parts(tensor));
+  if (std::ranges::any_of(groups, [](const Axes& group) { return contains_axis(group, AxisKind::kChannelPart); })) {
+    return make_split_axis_error(tensor);
+  }
+  return groups;
+}
+
+Result<std::vector<Axes>> group_channel_parts(const TensorValue& tensor) {
   std::vector<Axes> groups;
-  auto axis = tensor.order.begin();
+  Axes order = tensor.order;
+  auto axis = order.begin();
   for (const int64_t dimension : tensor.dimensions) {
     groups.emplace_back();
     int64_t size = 1;
-    for (; size < dimension && axis != tensor.order.end(); ++axis) {
-      size *= axis->size;
-      groups.back().push_back(*axis);
+    while (size < dimension && axis != order.end()) {
+      const int64_t missing_size = dimension / size;
+      const bool is_channel = axis->kind == AxisKind::kChannel || axis->kind == AxisKind::kChannelPart;
+      if (is_channel && missing_size > 1 && axis->size > missing_size && axis->size % missing_size == 0) {
+        *axis = {AxisKind::kChannelPart, axis->size / missing_size, axis->stride};
+        groups.back().push_back({axis->kind, missing_size, axis->size * axis->stride});
+      } else {
+        groups.back().push_back(*axis++);
+      }
+      size *= groups.back().back().size;
     }
     if (size != dimension) {
-      return make_model_error("the input was reshaped to [{}], which splits the channels, rows or columns",
-                              fmt::join(tensor.dimensions, ", "));
+      return make_split_axis_error(tensor);
     }
   }
   return groups;

@@ -8,16 +8,26 @@
 
 namespace twinfer::compiler {
 
-enum class AxisKind { kBatch, kChannel, kRow, kColumn };
+// A kChannelPart is one digit of the channel index, such as the head, where a Transpose has separated the digits.
+enum class AxisKind { kBatch, kChannel, kRow, kColumn, kChannelPart };
 
 struct Axis {
   AxisKind kind = AxisKind::kBatch;
   int64_t size = 1;
+  int64_t stride = 1;  // Of a kChannelPart, in channels.
 
   bool operator==(const Axis&) const = default;
 };
 
 using Axes = std::vector<Axis>;
+
+// The first half of an attention, whose queries are the node of a TensorValue.
+struct AttentionWeights {
+  NodeIndex keys = 0;
+  std::vector<Axes> query_groups;
+  Axes key_positions;
+  bool is_normalized = false;  // Whether the Softmax has been applied.
+};
 
 // A tensor that depends on the scan.
 struct TensorValue {
@@ -35,6 +45,8 @@ struct TensorValue {
   // first. Only a mean or a sum reads such a tensor.
   std::vector<NodeIndex> stacked_nodes;
   size_t stack_axis = 0;
+  // Only import_attention_step() reads such a tensor.
+  std::optional<AttentionWeights> attention;
 
   int64_t get_batch_size() const;
   TensorValue replace_node(NodeIndex new_node) const { return {new_node, dimensions, order}; }
@@ -55,6 +67,9 @@ TensorValue create_image_view(const Graph& graph, NodeIndex node, int64_t batch_
 
 // The axes that each dimension consists of. Fails if a Reshape has split an axis.
 Result<std::vector<Axes>> group_axes(const TensorValue& tensor);
+
+// The same, but a Reshape may have split the channels.
+Result<std::vector<Axes>> group_channel_parts(const TensorValue& tensor);
 
 bool contains_axis(const Axes& axes, AxisKind kind);
 // Whether `axes` are the channels of `shape` and nothing else. One channel is held by any dimension of size 1.

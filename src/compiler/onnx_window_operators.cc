@@ -222,9 +222,7 @@ Result<Value> import_transposed_convolution(const OnnxNode& node, Graph& graph) 
 // all elements of a scan.
 Result<Value> import_matrix_product(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
-  if (node.has_input(1) && !node.is_constant(1)) {
-    return make_attention_error();
-  }
+
   TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(1));
   TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
   if (groups.empty() || constant->dimensions.size() != 2 || constant->elements.empty() ||

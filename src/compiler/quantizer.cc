@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "compiler/attention_lowering.h"
 #include "compiler/headroom.h"
 #include "compiler/operations/convolution.h"
 #include "compiler/rewrites.h"
@@ -18,6 +19,7 @@ using model::TensorIndex;
 // The results of a Requantize fit a signed word of 32 bits, and the proved interval of an output may grow by one bit.
 constexpr int kMaxResidualResultBits = 31;
 constexpr int kTruncatedOutputBits = 29;
+constexpr BitRange kAttentionBits{8, 20};
 // In a larger tensor, few positions are near a border.
 constexpr Index kMaxCorrectedPositionCount = 256;
 
@@ -92,6 +94,8 @@ class Quantizer {
     ChannelVector scales = ranges_[index];
     if (const GraphNode& node = graph_.nodes[index]; node.kind == NodeKind::kProduct) {
       scales /= 1 << precisions_[channel_sources_[node.inputs[1]][0]].activation_bits;
+    } else if (node.kind == NodeKind::kAttention) {
+      scales *= std::exp2(-attention_fraction_bits_.at(index));
     }
     for (Index channel = 0; channel < scales.size(); ++channel) {
       const NodeIndex source = channel_sources_[index][channel];
@@ -144,6 +148,10 @@ class Quantizer {
         return lower_truncation(builder_, node, input, static_cast<int>(std::lround(std::log2(ratio))),
                                 precisions_[index].activation_bits + precisions_[index].guard_bits);
       }
+      case NodeKind::kFlattening:
+        return lower_flattening(builder_, node, input);
+      case NodeKind::kAttention:
+        return lower_attention_node(index);
       case NodeKind::kThreshold: {
         LoweredThreshold lowered = lower_threshold(builder_, node, input, get_activation_scales(index),
                                                    sensitivity_.thresholds.at(index).get_active_fractions());
@@ -163,6 +171,22 @@ class Quantizer {
         break;
     }
     return lower_clamp(index, input);
+  }
+
+  Result<TensorIndex> lower_attention_node(NodeIndex index) {
+    const GraphNode& node = graph_.nodes[index];
+    const NodeIndex truncation = index + 1;
+    // The truncation's range may be narrower than that of the values.
+    const auto range_bits = static_cast<int>(std::lround(std::log2(ranges_[index][0] / ranges_[truncation][0])));
+    TWINFER_ASSIGN_OR_RETURN(
+        const AttentionResult result,
+        lower_attention(builder_, node, result_.tensors[node.inputs[0]], result_.tensors[node.inputs[1]],
+                        result_.tensors[node.inputs[2]], node.group_count,
+                        get_activation_scales(node.inputs[0])[0] * get_activation_scales(node.inputs[1])[0],
+                        std::clamp(precisions_[truncation].activation_bits + range_bits, kAttentionBits.minimum,
+                                   kAttentionBits.maximum)));
+    attention_fraction_bits_[index] = result.fraction_bits;
+    return result.tensor;
   }
 
   Result<TensorIndex> lower_function(NodeIndex index, TensorIndex input) {
@@ -384,6 +408,7 @@ class Quantizer {
   std::vector<NodeIndex> roots_;
   std::vector<std::vector<NodeIndex>> channel_sources_;
   ProgramBuilder builder_;
+  std::map<NodeIndex, int> attention_fraction_bits_;
   // Indexed by node. Empty, or the mean error of each channel, which the next bias cancels.
   std::vector<ChannelVector> mean_errors_ = std::vector<ChannelVector>(graph_.nodes.size());
   QuantizedGraph result_;

@@ -12,7 +12,14 @@ namespace {
 struct Usage {
   bool needs_activation = false;  // It has several consumers, or one that is not an Add or an activation.
   bool needs_own_scale = false;  // It is, or is added into, an output or the input of an activation with a fixed scale.
+  // A normalization reads it. Its other consumers share that one's Rescale, which saves a gate.
+  bool needs_uniform_range = false;
+
+  // For an Add.
+  bool allows_shortcut() const { return !needs_uniform_range && (needs_activation || !needs_own_scale); }
 };
+
+bool is_normalization_input(const GraphNode& node) { return node.has_uniform_range && !node.max_activation_bits; }
 
 std::vector<Usage> compute_usages(const Graph& graph) {
   const std::vector<size_t> consumer_counts = count_consumers(graph);
@@ -26,11 +33,12 @@ std::vector<Usage> compute_usages(const Graph& graph) {
       continue;
     }
     usages[index].needs_activation |= consumer_counts[index] > 1;
-    const bool fixes_scale = node.has_fixed_scale() || (node.kind == NodeKind::kAdd && usages[index].needs_own_scale &&
-                                                        !usages[index].needs_activation);
+    const bool fixes_scale =
+        node.has_fixed_scale() || (node.kind == NodeKind::kAdd && !usages[index].allows_shortcut());
     for (const NodeIndex input : node.inputs) {
       usages[input].needs_activation |= node.kind != NodeKind::kAdd && !node.is_activation();
       usages[input].needs_own_scale |= fixes_scale;
+      usages[input].needs_uniform_range |= is_normalization_input(node);
     }
   }
   return usages;
@@ -72,9 +80,11 @@ Graph form_linear_trees(Graph graph) {
   const std::vector<Usage> usages = compute_usages(graph);
   Graph trees = rebuild_graph(std::move(graph), [&](Graph& result, GraphNode node, const NodeOrigin& origin) {
     const Usage& usage = usages[origin.index];
+    if (is_normalization_input(node) && is_normalization_input(result.nodes[node.inputs[0]])) {
+      return node.inputs[0];
+    }
     if (node.kind == NodeKind::kAdd || node.is_activation()) {
-      const bool allows_shortcut =
-          node.is_activation() ? !node.has_fixed_scale() : usage.needs_activation || !usage.needs_own_scale;
+      const bool allows_shortcut = node.is_activation() ? !node.has_fixed_scale() : usage.allows_shortcut();
       for (NodeIndex& input : node.inputs) {
         if (!result.nodes[input].is_linear() && !(allows_shortcut && is_shortcut(result, input))) {
           input = add_scale_conversion(result, input);
@@ -84,7 +94,11 @@ Graph form_linear_trees(Graph graph) {
     const NodeIndex index = result.add_node(std::move(node));
     const GraphNode& added = result.nodes[index];
     if (added.is_linear() && usage.needs_activation) {
-      return result.add_node({added.name + "/rescale", NodeKind::kRescale, {index}, added.shape});
+      return result.add_node({.name = added.name + "/rescale",
+                              .kind = NodeKind::kRescale,
+                              .inputs = {index},
+                              .shape = added.shape,
+                              .has_uniform_range = usage.needs_uniform_range});
     }
     return index;
   });
@@ -110,6 +124,7 @@ Graph add_truncations(Graph graph) {
   const bool truncates_pools = graph.has_spline_or_product();
   return rebuild_graph(std::move(graph), [&](Graph& result, GraphNode node, const NodeOrigin&) {
     const bool is_product = node.kind == NodeKind::kProduct;
+    const bool is_attention = node.kind == NodeKind::kAttention;
     for (NodeIndex& input : node.inputs) {
       if (is_product && !has_one_scale_source(result, input)) {
         const ring::Shape shape = result.nodes[input].shape;
@@ -122,7 +137,7 @@ Graph add_truncations(Graph graph) {
                              has_one_scale_source(result, node.inputs[0]);
     GraphNode truncation{node.name + "/truncate", NodeKind::kTruncation, {}, node.shape};
     truncation.inputs = {result.add_node(std::move(node))};
-    return is_product || is_wide_sum ? result.add_node(std::move(truncation)) : truncation.inputs[0];
+    return is_product || is_attention || is_wide_sum ? result.add_node(std::move(truncation)) : truncation.inputs[0];
   });
 }
 
@@ -160,6 +175,8 @@ std::vector<std::vector<NodeIndex>> find_channel_sources(const Graph& graph) {
     const GraphNode& node = graph.nodes[index];
     if (index == 0 || node.has_own_scale()) {
       sources[index].assign(node.shape.channel_count, index);
+    } else if (node.kind == NodeKind::kAttention) {
+      sources[index] = sources[node.inputs[2]];
     } else if (node.kind == NodeKind::kProduct || node.kind == NodeKind::kGrouping) {
       sources[index].assign(node.shape.channel_count, sources[node.inputs[0]][0]);
     } else if (!node.is_linear()) {

@@ -10,7 +10,8 @@ namespace twinfer::compiler {
 //   of a tree of linear nodes, which is accumulated at one scale.
 // - The leaves of a tree are convolutions and shortcuts. A shortcut is an activation, or max pools of one.
 // - The tree of an output has no shortcut. An activation with a fixed scale neither has one nor is one.
-// - The only consumer of a product is a truncation. Each factor, and the input of any other truncation, inherits its
+// - The only consumer of a product or an attention is a truncation, which is the next node. Each factor, and the input
+// of any other truncation, inherits its
 //   scales from one node.
 Graph rewrite_graph(Graph graph);
 
@@ -22,7 +23,7 @@ Graph requantize_average_pools(Graph graph);
 NodeIndex find_scale_source(const Graph& graph, NodeIndex shortcut);
 
 // For each channel of each node that is not linear, the input or the node with its own scale whose scale the channel
-// inherits. For a product, that of the first factor.
+// inherits. For a product, that of the first factor, and for an attention that of the values.
 std::vector<std::vector<NodeIndex>> find_channel_sources(const Graph& graph);
 
 // For each linear node, the root of its tree: an activation, or an output's node. For other nodes, the node itself.

@@ -34,6 +34,7 @@ void transpose_graph(Graph& graph) {
     std::swap(node.window.rows, node.window.columns);
     std::swap(node.row_divisors, node.column_divisors);
     std::swap(node.row_map, node.column_map);
+    node.is_column_major = !node.is_column_major;
     std::swap(node.image_shape.height, node.image_shape.width);
   }
 }

@@ -349,7 +349,8 @@ class Tuner {
       for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
         // A limit above that of a Clip would let values pass that the float model clips.
         if (const GraphNode& node = graph_.nodes[index];
-            node.has_own_scale() && is_nearly_clamped[tensors[index]] != 0 && guard_bits[index] < kMaxGuardBits &&
+            node.has_own_scale() && !node.max_activation_bits && is_nearly_clamped[tensors[index]] != 0 &&
+            guard_bits[index] < kMaxGuardBits &&
             (ranges[index] * std::exp2(guard_bits[index] + 1) <= node.upper_limit).all()) {
           int& max_bits = limits.max_accumulator_bits[index];
           max_bits = std::min(max_bits, get_max_accumulator_bits(max_ring_bits_) - ++guard_bits[index]);
@@ -367,7 +368,7 @@ class Tuner {
   const CompileOptions& options_;
   double tolerance_;
   bool allows_wide_rings_;
-  int max_ring_bits_ = kNarrowRingBits;
+  int max_ring_bits_ = graph_.has_node(NodeKind::kAttention) ? kWideRingBits : kNarrowRingBits;
   AugmentedScans scans_;
   std::vector<size_t> gradient_indices_;  // Of `scans_`. Those of the validation samples come first.
   std::vector<Sample> all_validation_samples_;

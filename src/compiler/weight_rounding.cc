@@ -19,6 +19,7 @@ constexpr Index kMaxProjectionCount = 32;
 constexpr double kMinDamping = 0.005;
 constexpr double kMaxDamping = 0.1;
 constexpr double kDampingPerSquaredRatio = 0.03;
+constexpr double kMinBiasMomentRatio = 1e-3;
 constexpr Index kTileSize = 480;
 constexpr Index kRoundingRowCount = 48;
 constexpr Index kRoundingColumnCount = 64;
@@ -130,8 +131,11 @@ void WeightHessian::factorize_block(Block& block) const {
   const double scan_count = std::max<double>(scan_count_, 1);
   const Matrix moments = std::move(block.moments);
   // The bias is not damped, and is rounded last: eliminating it centres the inputs.
-  const double bias_moment = moments(size, size);
-  const Eigen::ArrayXd means = moments.row(size).head(size).cast<double>() / std::max(bias_moment, 1e-30);
+  // A softmax or a normalization may cancel the bias, whose moments are then float32 noise.
+  const bool is_bias_cancelled = moments(size, size) < kMinBiasMomentRatio * moments.diagonal().head(size).mean();
+  const double bias_moment = is_bias_cancelled ? 0 : moments(size, size);
+  const Eigen::ArrayXd means =
+      moments.row(size).head(size).cast<double>() / (is_bias_cancelled ? INFINITY : std::max(bias_moment, 1e-30));
   const Eigen::ArrayXd diagonal = (moments.diagonal().head(size).array().cast<double>() - bias_moment * means.square());
   std::vector<Index> order(size);
   std::iota(order.begin(), order.end(), 0);

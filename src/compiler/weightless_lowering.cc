@@ -91,6 +91,16 @@ TensorIndex lower_resampling(ProgramBuilder& builder, const GraphNode& node, Ten
   return add_gathers(builder, node, add_gathers(builder, node, input, {}, node.column_map), node.row_map, {});
 }
 
+TensorIndex lower_flattening(ProgramBuilder& builder, const GraphNode& node, TensorIndex input) {
+  const auto [height, width, channel_count] = builder.get_program().nodes[input].shape;
+  model::Gather gather{{create_offsets(height, width * channel_count), create_offsets(width, channel_count),
+                        create_offsets(channel_count, 1)}};
+  if (node.is_column_major) {
+    std::swap(gather.axes[0], gather.axes[1]);
+  }
+  return builder.add_node(node, std::move(gather), {input});
+}
+
 TensorIndex lower_grouping(ProgramBuilder& builder, const GraphNode& node, TensorIndex input) {
   const auto [height, width, channel_count] = node.image_shape;
   const ring::Shape grouped_shape = node.is_reversed ? builder.get_program().nodes[input].shape : node.shape;

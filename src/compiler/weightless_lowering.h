@@ -9,6 +9,7 @@ namespace twinfer::compiler {
 model::TensorIndex lower_average_pool(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input);
 model::TensorIndex lower_resampling(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input);
 
+model::TensorIndex lower_flattening(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input);
 model::TensorIndex lower_grouping(ProgramBuilder& builder, const GraphNode& node, model::TensorIndex input);
 
 // input / 2^shift, rounded. A result beyond `activation_bits` signed bits may put the scan out of range. Without

@@ -31,6 +31,10 @@ const FloatOperation& get_float_operation(NodeKind kind) {
       return get_centering_operation();
     case NodeKind::kGrouping:
       return get_grouping_operation();
+    case NodeKind::kFlattening:
+      return get_flattening_operation();
+    case NodeKind::kAttention:
+      return get_attention_operation();
     case NodeKind::kInverseDeviation:
       return get_inverse_deviation_operation();
     case NodeKind::kThreshold:

@@ -81,10 +81,12 @@ class SpatialOperation : public FloatOperation {
 // Requires a kind other than kInput.
 const FloatOperation& get_float_operation(NodeKind kind);
 
+const FloatOperation& get_attention_operation();
 const FloatOperation& get_average_pool_operation();
 const FloatOperation& get_centering_operation();
 const FloatOperation& get_concatenation_operation();
 const FloatOperation& get_convolution_operation();
+const FloatOperation& get_flattening_operation();
 const FloatOperation& get_function_operation();
 const FloatOperation& get_grouping_operation();
 const FloatOperation& get_inverse_deviation_operation();
