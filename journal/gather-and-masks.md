@@ -25,9 +25,12 @@ Not built: opening a tensor before its `Gather`, as a concatenation does. A near
 |---|---|
 | Raise the limit for heat maps | A map needs scores and a floor, and is stretched between its extremes. A mask has neither, and an absolute threshold |
 | **A flag on a map output, with its own limit and keys** | Chosen. The client, the spool and the result's digest did not change |
-| Run lengths in the JSON | The answer's size would show the mask to an observer of the network |
+| Run lengths in the JSON | Smaller, but without probabilities. The size of either form depends on the mask, as that of a heat map's JSON does |
 
 The overlay draws every mask of every result, so its work still depends only on the model.
+
+At the limit of 2^22 cells, a result's JSON had 45 MB. A local gateway answered in 3 to 4 s, with the test's parsing, and peaked at 0.8 GB. Its status page first read
+25 whole records at once, and now reads one at a time.
 
 ## Runs
 
