@@ -1,4 +1,4 @@
-"""Faults under load, with a model whose Splines, Products, Gathers and wide rings the ReLU networks of test_faults.py lack."""
+"""Faults under load, with Splines, Products, Gathers and wide rings, which the model of test_faults.py lacks."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
