@@ -29,6 +29,9 @@ Not built: opening a tensor before its `Gather`, as a concatenation does. A near
 
 The overlay draws every mask of every result, so its work still depends only on the model.
 
+`infer` printed each result before it started the next scan, and a mask's digits take a time that depends on its values. Servers see when a scan starts, so a separate
+thread now prints, and scans wait only once 16 results are unprinted.
+
 At the limit of 2^22 cells, a result's JSON had 45 MB. A local gateway answered in 3 to 4 s, with the test's parsing, and peaked at 0.8 GB. Its status page first read
 25 whole records at once, and now reads one at a time.
 

@@ -2,6 +2,7 @@
 
 import io
 import json
+import subprocess
 
 import highdicom
 import numpy as np
@@ -54,6 +55,30 @@ def test_cluster_returns_the_reference_masks(run_twinfer, start_cluster, write_m
             result = client.infer("segmentation", [image])
         assert np.allclose(result.as_numpy("masks"), masks[None], atol=2e-4)
         assert (result.as_numpy("scores") is None) == (kind == "masks")
+
+
+def test_no_scan_waits_for_the_printing_of_a_mask(twinfer_binary, start_cluster, write_model, tmp_path):
+    """The first result exceeds the pipe's buffer, which is read only after every scan has reached the servers."""
+    scans = [tmp_path / f"{index}.png" for index in range(3)]
+    for scan in scans:
+        Image.fromarray(draw_scan()).save(scan)
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(write_model("masks", SEED))
+        options = [
+            "--cluster",
+            cluster.file,
+            "--model",
+            "segmentation",
+            "--concurrency=1",
+            "--deadline-s=120",
+            "--json",
+        ]
+        with subprocess.Popen([twinfer_binary, "infer", *scans, *options], stdout=subprocess.PIPE) as process:
+            try:
+                wait_until(lambda: cluster.get_metric("pair0-party0", "twinfer_accepted_attempts_total") >= 3, 120)
+            finally:
+                lines = process.communicate()[0].splitlines()
+    assert [json.loads(line)["status"] for line in lines] == ["succeeded"] * 3
 
 
 def test_pacs_gets_the_areas_and_the_tinted_masks(run_twinfer, start_cluster, write_model, tmp_path):

@@ -20,8 +20,9 @@ namespace {
 // A pair needs about 16 scans in flight to fill a 1 Gbit/s link with a 30 ms round trip.
 constexpr size_t kScansPerPair = 16;
 constexpr size_t kMaxDefaultConcurrency = 256;
+constexpr size_t kMaxPrintingCount = 16;
 constexpr size_t kMaxDecoderThreadCount = 8;
-// A longer gap between two checks is a pause of this process: it was suspended, or the reader of stdout blocked it.
+// A longer gap between two checks is a pause of this process.
 constexpr Duration kMinPauseDuration = std::chrono::seconds(1);
 constexpr Duration kPauseCheckPeriod = std::chrono::milliseconds(100);
 
@@ -118,6 +119,7 @@ class InferRun {
         [this, version_id, &status, earlier_pause_count = count_pauses()](client::VersionResult version) {
           if (version.is_ok()) {
             version_ = *version;
+            show_progress();
             start_scans();
           } else if (count_pauses() > earlier_pause_count) {
             loop_.post_after(kPauseCheckPeriod, lifetime_.bind_callback([this, version_id, &status] {
@@ -131,11 +133,11 @@ class InferRun {
   }
 
   void start_scans() {
-    progress_.show_progress(finished_count_, error_count_);
-    if (finished_count_ == scans_.size()) {
+    if (finished_count_ == scans_.size() && printing_count_ == 0) {
       loop_.request_stop();
     }
-    for (; started_count_ < std::min(scans_.size(), finished_count_ + pending_overlay_count_ + concurrency_);
+    for (; printing_count_ < kMaxPrintingCount &&
+           started_count_ < std::min(scans_.size(), finished_count_ + pending_overlay_count_ + concurrency_);
          ++started_count_) {
       decode_scan(started_count_, Duration::zero());
     }
@@ -252,16 +254,42 @@ class InferRun {
       std::filesystem::remove(overlay_paths_[index], ignored);
     }
     unprinted_results_.emplace(index, std::move(result));
-    progress_.erase_line();
     while (auto next_result = unprinted_results_.extract(printed_count_)) {
-      print_scan_result(next_result.mapped(), options_.hospital.prints_json);
+      print_result(std::move(next_result.mapped()));
       ++printed_count_;
     }
-    if (std::ferror(stdout) != 0) {  // Further results would be lost. main() reports the error.
-      loop_.request_stop();
-      return;
-    }
+    show_progress();
     start_scans();
+  }
+
+  // The time to print a mask depends on its values, so scans wait for it only if the output has fallen far behind.
+  void print_result(nlohmann::ordered_json result) {
+    ++printing_count_;
+    run_in_background(
+        printer_, 0, loop_,
+        [this, result = std::move(result)] {
+          progress_.erase_line();
+          try {
+            print_scan_result(result, options_.hospital.prints_json);
+          } catch (const std::system_error&) {
+            return false;
+          }
+          return std::ferror(stdout) == 0;
+        },
+        [this](bool is_printed) {
+          --printing_count_;
+          if (is_printed) {
+            start_scans();
+          } else {  // Further results would be lost. main() reports the error.
+            loop_.request_stop();
+          }
+        });
+  }
+
+  void show_progress() {
+    printer_.submit(0, [this, finished_count = finished_count_, error_count = error_count_] {
+      progress_.show_progress(finished_count, error_count);
+    });
   }
 
   const InferOptions& options_;
@@ -279,14 +307,16 @@ class InferRun {
   size_t finished_count_ = 0;
   size_t pending_overlay_count_ = 0;
   size_t success_count_ = 0;
-  size_t printed_count_ = 0;
+  size_t printed_count_ = 0;  // Includes those that `printer_` still has.
+  size_t printing_count_ = 0;
   size_t error_count_ = 0;
   size_t pause_count_ = 0;
   TimePoint pause_check_time_ = loop_.get_time();
   Lifetime lifetime_;
   std::string first_error_message_;
   std::map<size_t, nlohmann::ordered_json> unprinted_results_;
-  ProgressBar progress_;
+  ProgressBar progress_;  // Only `printer_` uses it.
+  WorkerPool printer_{1};
   imaging::DecoderPool decoder_processes_;
   WorkerPool decoders_;
   imaging::DecoderPool overlay_decoder_processes_;
