@@ -85,7 +85,9 @@ def run_loads(cluster: Cluster, models: list[Path], options: argparse.Namespace)
         cluster.run_twinfer("load", "--cluster", cluster.file, *flags, "--verify", *models, timeout_s=3600)
         lines = parse_json_lines(history_path.read_text())
         history += lines
-        print(f"seed {seed}: {describe_latencies(lines)}\n  {describe_leaders(cluster, options.pair_count)}", flush=True)
+        print(
+            f"seed {seed}: {describe_latencies(lines)}\n  {describe_leaders(cluster, options.pair_count)}", flush=True
+        )
     print("all:", describe_latencies(history))
     rare_names = {model.stem for model in models[len(models) * 3 // 4 :]}
     print("the rarest quarter:", describe_latencies([line for line in history if line["model"] in rare_names]))
