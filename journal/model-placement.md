@@ -41,6 +41,7 @@ Not measured yet.
 | Every placed model was loaded at the start | Two models that fit only alternately each held their weights, and neither got a bundle | A prefill needs memory beside the loaded active versions |
 | An unloaded version's need was the store's measurement | 1 of 2,000 seeds: with unequal worker counts, the workers' memory was counted twice | The session subtracts it |
 | Each session read its weights from the disk | A load test's p90 after a cut rose to 5.3 s against a limit of 3 s. That test is marginal: with other seeds, 1 of 9 runs also failed without placement. But the read also made recovery wait for a busy disk | The last session's weights stay for 10 s |
+| The pools took half of the memory beside the weights, by each model's recent demand | Five ResNet-18s and two published versions at 6 GiB: 7 weight masks and 30 bundles, 5,425 of 5,568 MiB reserved while idle. And a model kept its bundles when the demand moved on | Further weight masks count first, and the sum of the slots is bounded |
 
 Two faults were avoided by design. Without the rule that a failure timeout runs only while the leader's own pair is ready, each leader
 would return from a cut between the regions believing that it is alone. And a gateway's first canaries went to every connected pair, which would have loaded every model everywhere.

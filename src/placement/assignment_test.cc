@@ -14,6 +14,7 @@ using ::testing::IsEmpty;
 
 std::vector<Model> create_models(size_t count, size_t byte_count = 100) {
   std::vector<Model> models;
+  models.reserve(count);
   for (size_t index = 0; index < count; ++index) {
     models.push_back({fmt::format("model{}", index), byte_count});
   }
@@ -22,6 +23,7 @@ std::vector<Model> create_models(size_t count, size_t byte_count = 100) {
 
 std::vector<Pair> create_pairs(size_t count, size_t capacity_bytes, size_t domain_count = 0) {
   std::vector<Pair> pairs;
+  pairs.reserve(count);
   for (PairId id = 0; id < count; ++id) {
     pairs.push_back({id, domain_count == 0 ? "" : fmt::format("zone{}", id % domain_count), capacity_bytes});
   }

@@ -17,11 +17,12 @@ constexpr Duration kTakeoverTime = placement::PairDirectory::kFailureTimeout + 2
 
 class PlacementTest : public SimulationTest {
  protected:
+  PlacementTest() { scenario_.server.pool_bundle_count = 4; }
+
   void start_fleet(size_t model_count) {
     scenario_.pair_count = kPairCount;
     scenario_.hospital_count = 2;
     scenario_.model_kind = ModelKind::kResidual;
-    scenario_.server.pool_bundle_count = 4;
     scenario_.server.peer_connection_count = 1;
     start_simulation();
     const model_store::StoredModel model = *get_server(0).get_catalog().get_versions().begin()->second;
@@ -107,6 +108,14 @@ class PlacementTest : public SimulationTest {
     simulation_->start_fault({.kind = FaultKind::kPairCrash, .duration = duration, .server_index = 2 * pair_id});
   }
 
+  // Drops what the earlier placements have loaded.
+  void restart_pairs() {
+    for (size_t id = 0; id < kPairCount; ++id) {
+      crash_pair(id, 1s);
+    }
+    simulation_->run_for(15s);
+  }
+
   void set_draining(size_t pair_id, bool is_draining) {
     for (ServerNode& node : simulation_->get_cluster().get_servers()) {
       node.config.node.cluster.pairs[pair_id].is_draining = is_draining;
@@ -123,10 +132,7 @@ class PlacementTest : public SimulationTest {
 
 TEST_F(PlacementTest, EachModelIsServedOnlyByItsPairsInTwoFailureDomains) {
   start_fleet(8);
-  for (size_t id = 0; id < kPairCount; ++id) {  // Drops what the earlier placements have loaded.
-    crash_pair(id, 1s);
-  }
-  simulation_->run_for(15s);
+  restart_pairs();
   for (const std::string& name : names_) {
     const PairIds placed_ids = list_placed_pairs(name);
     std::set<size_t> domains;
@@ -144,6 +150,24 @@ TEST_F(PlacementTest, EachModelIsServedOnlyByItsPairsInTwoFailureDomains) {
     }
   }
   EXPECT_FALSE(get_server(0).get_model_store().get_inventory("vendor").has_placement_shortage());
+}
+
+// The targets of the pools follow the demand from model to model, and each keeps the bundles that it has got.
+TEST_F(PlacementTest, ThePoolsOfAFullPairLeaveTheMemoryForAStudy) {
+  scenario_.server.pool_bundle_count = 64;
+  start_fleet(8);
+  restart_pairs();
+  for (size_t index = 0; index < 2 * names_.size(); ++index) {
+    run_scans(names_[index % names_.size()], 3);
+    simulation_->run_for(15s);
+    for (size_t id = 0; id < kPairCount; ++id) {
+      const wire::LoadReport report = get_load(2 * id);
+      for (const wire::VersionLoad& load : report.versions()) {
+        ASSERT_GE(load.slot_count(), std::min(load.bundle_count(), 3U)) << "pair " << id << " after study " << index;
+        ASSERT_GE(load.bundle_count(), 2) << "pair " << id << " after study " << index;
+      }
+    }
+  }
 }
 
 TEST_F(PlacementTest, AReplacedVersionLeavesTheMemory) {
@@ -184,10 +208,7 @@ TEST_F(PlacementTest, OtherPairsTakeOverAtOnceOnDemandAndLaterWithoutAny) {
 TEST_F(PlacementTest, AnOverloadedModelSpreadsToFurtherPairs) {
   scenario_.server.max_running_scan_count = 1;
   start_fleet(8);
-  for (size_t id = 0; id < kPairCount; ++id) {
-    crash_pair(id, 1s);
-  }
-  simulation_->run_for(15s);
+  restart_pairs();
   PairIds used_ids;
   for (const RequestRecord& record : run_scans(names_.back(), 100, 120s)) {
     used_ids.insert(record.pair_id.value_or(0));
@@ -199,6 +220,7 @@ TEST_F(PlacementTest, ACutBetweenTheRegionsMovesNoModel) {
   start_fleet(8);
   const auto list_placements = [this] {
     std::vector<PairIds> placements;
+    placements.reserve(names_.size());
     for (const std::string& name : names_) {
       placements.push_back(list_placed_pairs(name));
     }

@@ -173,8 +173,17 @@ void BundleInventory::update_demand() {
 }
 
 void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
-  // The slots take at most half of the memory that the models leave; running scans get the rest.
-  const size_t max_bytes = loader_.get_working_bytes() / 2;
+  // The slots take at most half of the memory that the models leave. Running scans and one weight mask get the rest.
+  size_t mask_bytes = 0;
+  size_t max_mask_bytes = 0;
+  for (const auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr && version.pool->has_weight_mask()) {
+      mask_bytes += version.pool->get_model().get_mask_memory_bytes();
+      max_mask_bytes = std::max(max_mask_bytes, version.pool->get_model().get_mask_memory_bytes());
+    }
+  }
+  const size_t working_bytes = loader_.get_working_bytes();
+  const size_t max_bytes = (working_bytes - std::min(working_bytes, mask_bytes - max_mask_bytes)) / 2;
   // No demand for a slower model takes a faster one's slots.
   const size_t planned_bytes = update_group_plans(running_bundle_bytes, /*is_slower=*/false, max_bytes);
   update_group_plans(running_bundle_bytes, /*is_slower=*/true, max_bytes - std::min(max_bytes, planned_bytes));
@@ -206,10 +215,22 @@ size_t BundleInventory::update_group_plans(const std::map<ModelVersionId, size_t
   }
   const std::vector<admission::OrderPlan> plans = admission::plan_orders(
       supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_, config.pool_triple_count});
+  size_t free_bytes = max_bytes;
+  for (size_t index = 0; index < group.size(); ++index) {
+    free_bytes -= std::min(free_bytes, group[index]->pool->get_slot_count() * supplies[index].slot_bytes);
+  }
   size_t planned_bytes = 0;
   for (size_t index = 0; index < group.size(); ++index) {
-    group[index]->plan = plans[index];
-    group[index]->pool->pace_refill(plans[index]);
+    SessionVersion& version = *group[index];
+    version.plan = plans[index];
+    // A version keeps its bundles when the demand moves on, so the targets alone would not bound their sum.
+    if (!version.demand.is_unmet() && !version.demand.is_activating()) {
+      const size_t fitting_count = version.pool->get_slot_count() + free_bytes / supplies[index].slot_bytes;
+      version.plan.target_slot_count =
+          std::min(version.plan.target_slot_count, std::max<size_t>(fitting_count, admission::kStudyScanCount));
+      version.plan.orderable_slot_count = std::min(version.plan.orderable_slot_count, version.plan.target_slot_count);
+    }
+    version.pool->pace_refill(version.plan);
     planned_bytes += plans[index].target_slot_count * supplies[index].slot_bytes;
   }
   return planned_bytes;
