@@ -54,8 +54,8 @@ def run_twinfer(twinfer_binary):
 def start_cluster(twinfer_binary, tmp_path_factory):
     """`with start_cluster(pairs=2, round_trip_ms=0, server_set=["pool_bundle_count=4"]) as cluster:`
 
-    Each keyword is a flag of `twinfer cluster up`; a list repeats the flag. Unless the test sets it, the pool has 16 bundles,
-    since filling the deep default pool of a pair without dealers would take CPU time from the other tests.
+    Each keyword is a flag of `twinfer cluster up`; a list repeats the flag. Unless the test sets it, the pool has 16
+    bundles, since filling the deep default pool of a pair without dealers would take CPU time from the other tests.
     """
 
     @contextlib.contextmanager

@@ -26,7 +26,8 @@ size_t get_target_triple_count(const VersionSupply& version, double demand_fract
   if (version.state == VersionState::kRetired || version.triple_bytes == 0) {
     return 0;
   }
-  const double fitting_count = kTripleMemoryFraction * static_cast<double>(pool.max_bytes / version.triple_bytes);
+  const double fitting_count =
+      kTripleMemoryFraction * static_cast<double>(pool.max_bytes) / static_cast<double>(version.triple_bytes);
   return static_cast<size_t>(demand_fraction *
                              std::min(static_cast<double>(pool.configured_triple_count), fitting_count));
 }
