@@ -25,9 +25,12 @@ Not built: opening a tensor before its `Gather`, as a concatenation does. A near
 |---|---|
 | Raise the limit for heat maps | A map needs scores and a floor, and is stretched between its extremes. A mask has neither, and an absolute threshold |
 | **A flag on a map output, with its own limit and keys** | Chosen. The client, the spool and the result's digest did not change |
-| Run lengths in the JSON | The answer's size would show the mask to an observer of the network |
+| Run lengths in the JSON | Smaller, but without probabilities. The size of either form depends on the mask, as that of a heat map's JSON does |
 
 The overlay draws every mask of every result, so its work still depends only on the model.
+
+At the limit of 2^22 cells, a result's JSON had 45 MB. A local gateway answered in 3 to 4 s, with the test's parsing, and peaked at 0.8 GB. Its status page first read
+25 whole records at once, and now reads one at a time.
 
 ## Runs
 
@@ -40,3 +43,4 @@ Intel family 6, so the times are no latencies of an idle pair. They are of the s
 | MobileNetV3-L | 356 | 213, 54 | 6.6 | 11.1 to 11.7 | 7.8 to 7.9 | 6.0 |
 | EfficientNet-B0 | 560 | 620, 115 | 11.8 | 24.7 to 25.7 | 15.7 to 15.8 | 14.6 |
 | ConvNeXt-T | 519 | 570, 275 | 10.9 | 21.8 to 22.3 | Not run | 10.6 |
+| ViT-Ti/16 | 753 | 402, 243 | 13.5 | 23.6 to 23.7 | Not run | 9.5 |

@@ -2,10 +2,12 @@
 
 #include <cmath>
 
+#include "compiler/attention_lowering.h"
 #include "compiler/headroom.h"
 #include "compiler/operations/convolution.h"
 #include "compiler/rewrites.h"
 #include "compiler/spline_fitting.h"
+#include "compiler/thresholds.h"
 #include "compiler/weightless_lowering.h"
 
 namespace twinfer::compiler {
@@ -17,6 +19,7 @@ using model::TensorIndex;
 // The results of a Requantize fit a signed word of 32 bits, and the proved interval of an output may grow by one bit.
 constexpr int kMaxResidualResultBits = 31;
 constexpr int kTruncatedOutputBits = 29;
+constexpr BitRange kAttentionBits{8, 20};
 // In a larger tensor, few positions are near a border.
 constexpr Index kMaxCorrectedPositionCount = 256;
 
@@ -91,6 +94,8 @@ class Quantizer {
     ChannelVector scales = ranges_[index];
     if (const GraphNode& node = graph_.nodes[index]; node.kind == NodeKind::kProduct) {
       scales /= 1 << precisions_[channel_sources_[node.inputs[1]][0]].activation_bits;
+    } else if (node.kind == NodeKind::kAttention) {
+      scales *= std::exp2(-attention_fraction_bits_.at(index));
     }
     for (Index channel = 0; channel < scales.size(); ++channel) {
       const NodeIndex source = channel_sources_[index][channel];
@@ -122,6 +127,7 @@ class Quantizer {
       case NodeKind::kConcatenation: {
         std::vector<TensorIndex> parts(node.inputs.size());
         std::ranges::transform(node.inputs, parts.begin(), [&](NodeIndex part) { return result_.tensors[part]; });
+        join_mean_errors(index);
         return add_node(index, model::Concatenation{}, std::move(parts));
       }
       case NodeKind::kAdd:
@@ -129,6 +135,7 @@ class Quantizer {
       case NodeKind::kMaxPool:
         return add_node(index, model::MaxPool{node.window}, {input});
       case NodeKind::kAveragePool:
+        join_mean_errors(index);
         return lower_average_pool(builder_, node, input);
       case NodeKind::kResampling:
         return lower_resampling(builder_, node, input);
@@ -140,6 +147,16 @@ class Quantizer {
         const double ratio = get_activation_scales(index)[0] / get_activation_scales(node.inputs[0])[0];
         return lower_truncation(builder_, node, input, static_cast<int>(std::lround(std::log2(ratio))),
                                 precisions_[index].activation_bits + precisions_[index].guard_bits);
+      }
+      case NodeKind::kFlattening:
+        return lower_flattening(builder_, node, input);
+      case NodeKind::kAttention:
+        return lower_attention_node(index);
+      case NodeKind::kThreshold: {
+        LoweredThreshold lowered = lower_threshold(builder_, node, input, get_activation_scales(index),
+                                                   sensitivity_.thresholds.at(index).get_active_fractions());
+        mean_errors_[index] = std::move(lowered.mean_errors);
+        return lowered.tensor;
       }
       case NodeKind::kGrouping:
         return lower_grouping(builder_, node, input);
@@ -154,6 +171,22 @@ class Quantizer {
         break;
     }
     return lower_clamp(index, input);
+  }
+
+  Result<TensorIndex> lower_attention_node(NodeIndex index) {
+    const GraphNode& node = graph_.nodes[index];
+    const NodeIndex truncation = index + 1;
+    // The truncation's range may be narrower than that of the values.
+    const auto range_bits = static_cast<int>(std::lround(std::log2(ranges_[index][0] / ranges_[truncation][0])));
+    TWINFER_ASSIGN_OR_RETURN(
+        const AttentionResult result,
+        lower_attention(builder_, node, result_.tensors[node.inputs[0]], result_.tensors[node.inputs[1]],
+                        result_.tensors[node.inputs[2]], node.group_count,
+                        get_activation_scales(node.inputs[0])[0] * get_activation_scales(node.inputs[1])[0],
+                        std::clamp(precisions_[truncation].activation_bits + range_bits, kAttentionBits.minimum,
+                                   kAttentionBits.maximum)));
+    attention_fraction_bits_[index] = result.fraction_bits;
+    return result.tensor;
   }
 
   Result<TensorIndex> lower_function(NodeIndex index, TensorIndex input) {
@@ -178,6 +211,17 @@ class Quantizer {
     }
     return results.size() == 1 ? results[0]
                                : add_node(index, model::WeightedSum{std::vector(results.size(), 1)}, results);
+  }
+
+  void join_mean_errors(NodeIndex index) {
+    const GraphNode& node = graph_.nodes[index];
+    for (Index first_channel = 0; const NodeIndex input : node.inputs) {
+      if (const ChannelVector& errors = mean_errors_[input]; errors.size() > 0) {
+        mean_errors_[index].conservativeResizeLike(ChannelVector::Zero(node.shape.channel_count));
+        mean_errors_[index].segment(first_channel, errors.size()) = errors;
+      }
+      first_channel += graph_.nodes[input].shape.channel_count;
+    }
   }
 
   // A convolution's bias, less the effect of its input's mean errors. Padding makes that differ near the borders.
@@ -364,7 +408,8 @@ class Quantizer {
   std::vector<NodeIndex> roots_;
   std::vector<std::vector<NodeIndex>> channel_sources_;
   ProgramBuilder builder_;
-  // Indexed by node. See SplineSensitivity::compute_mean_errors().
+  std::map<NodeIndex, int> attention_fraction_bits_;
+  // Indexed by node. Empty, or the mean error of each channel, which the next bias cancels.
   std::vector<ChannelVector> mean_errors_ = std::vector<ChannelVector>(graph_.nodes.size());
   QuantizedGraph result_;
 };

@@ -6,6 +6,7 @@
 #include "compiler/calibration.h"
 #include "compiler/score_sampling.h"
 #include "compiler/spline_sensitivity.h"
+#include "compiler/threshold_sensitivity.h"
 #include "compiler/weight_rounding.h"
 
 namespace twinfer::compiler {
@@ -20,6 +21,7 @@ struct Sensitivity {
   std::vector<DoubleMatrix> squared_gradients;
   std::map<NodeIndex, WeightHessian> hessians;     // Of the convolutions.
   std::map<NodeIndex, SplineSensitivity> splines;  // Of the functions.
+  std::map<NodeIndex, ThresholdSensitivity> thresholds;
 
   // Of each scan's score.
   Eigen::RowVectorXd get_importances() const;
