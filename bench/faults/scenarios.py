@@ -20,7 +20,6 @@ from harness.faults.injection import FAULT_KINDS, Injector, draw_faults
 from harness.json_lines import Json
 
 LATENCY_TARGET_S = 3
-MEMORY_LIMIT_MIB = 3072
 
 
 @dataclasses.dataclass
@@ -149,6 +148,7 @@ def run_pause(settings: Settings) -> Json:
     with settings.start_cluster(1, has_taps=False) as cluster:
         injector = Injector(cluster, settings.inputs)
         load = settings.start_load(cluster, trace)
+        limit_mib = cluster.read_metrics(cluster.server_names[0])["memory_limit_bytes"] / 2**20
         fault_free_mib = measure_peak_memory(load, 60)
         records: list[Json] = []
         for index, (duration_s, party) in enumerate(pauses):
@@ -172,7 +172,7 @@ def run_pause(settings: Settings) -> Json:
         "fault_free_peaks_mib": fault_free_mib,
         "pauses": records,
         "targets": {
-            "within_limit": all(max(record["partner_peaks_mib"]) <= MEMORY_LIMIT_MIB for record in records),
+            "within_limit": all(max(record["partner_peaks_mib"]) <= limit_mib for record in records),
             "within_1.25_of_fault_free": all(record["ratio"] <= 1.25 for record in records),
             "only_long_pauses_end_session": all(
                 record["ended_session"] == (record["duration_s"] > 5) for record in records
