@@ -78,6 +78,29 @@ All three missed the target, and the deep pools were nearly full, so the differe
 
 DenseNet-121 at `memory_limit_mib = 5200`, about the default of a machine with 8 GiB, publishes and gives exact results. It holds 2 bundles and the triples of 1, with 4.6 GiB resident.
 
+## What stays idle
+
+A saturated pair with 4 or 14 cores left at most 2.5% of them idle (above). For the link, the demo model ran at 50 Mbit/s and 60 ms, where its cores are 80% idle. The machine was an Intel family 6 with a load average of 60 to 90, and each
+figure is one run of about 40 s. The link's rate includes packet headers, so some of it never carries payload.
+
+| Saturated pair | Link without payload |
+|---|---|
+| With dealers, as the control | 10% |
+| 2 open orders | 16%, 15% |
+| 4 open orders | 9%, 12% |
+| 8 open orders | 13%, 16% |
+
+So generation leaves at most 6 points more of the link idle than scans alone do, and more than four orders do not recover them.
+
+Four such pairs then ran at once on the same four cores, with the same 432 arrivals at 1.8 scans/s and a deadline of 10 s. Their links were 27 to 30% idle, against 14% for one pair alone, so they probably lacked CPU time. None met the target, and the run shows only how long each pool absorbs an overload:
+
+| Bundles; triples | 13; 0 | 13; 96 | 48; 0 | 48; 96 |
+|---|---|---|---|---|
+| Expired scans | 42 | 17 | 14 | 3 |
+| Peak resident, GiB | 0.24 | 0.26 | 0.36 | 0.40 |
+
+The triples of 96 bundles did almost what 35 more complete bundles did, in a seventh of the memory. **No real run has yet shown the deep pool's gain in the rate at a p99 of 3 s.**
+
 ## Costs
 
 A session fills a deeper pool: 16 core-seconds per server for the demo model on a loaded Intel family 6, against about 6. That is background work, but a session that ends loses it.
