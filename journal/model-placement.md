@@ -30,7 +30,12 @@ Of 48 replicas of 20 models on 8 pairs, the loss of a pair moves 6, and a new mo
 
 ## Result
 
-Not measured yet.
+The goal is a p99 of 3 s for 20 ResNet-18s with a rollback version each, at 3 scans/s on 8 pairs of 6 GiB. `bench/fleet/many_models.py` runs
+that, and needs an idle machine with 100 GiB. It has not been run at that size.
+
+A reduced run had the same load of models per pair: 5 models with 10 versions on 2 pairs of 6 GiB, at 0.2 scans/s. All 24 results were
+exact, and no weight mask was rebuilt, where the design study saw 15 for 20 scans. Its four servers shared 3 cores of a loaded Intel family 6, so its
+latencies (median 2.7 s, slowest 5.0 s) say nothing about the goal. It preceded the last fix below.
 
 ## What failed
 
@@ -48,4 +53,5 @@ would return from a cut between the regions believing that it is alone. And a ga
 
 ## Limits
 
-A start still reads and plans every stored share. The failure of a pair whose leader has another operator is not seen, so only demand replaces it.
+A start still reads and plans every stored share, one at a time: 3.3 s of CPU for 8 versions of ResNet-18 (Intel family 6, one run). So 40 would take 16 s,
+above the promised recovery of 10 s. Loading the active versions first needs a state for a share that is stored and not yet checked. The failure of a pair whose leader has another operator is not seen, so only demand replaces it.
