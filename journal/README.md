@@ -21,6 +21,11 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Review of the dealer-free mode](two-party-review.md)
 - [The first build without dealers](two-party-baseline.md)
 - [Triples in rings of up to 38 bits](wide-triples.md)
+- [A deep pool for pairs without dealers](deep-pool.md)
+- [Long gates](long-gates.md)
+- [Choosing the LPN parameter set](lpn-set-choice.md)
+- [One OT stream for a session](ot-stream.md)
+- [Checking syndromes instead of every OT](ot-syndrome-check.md)
 
 ## Protocol and arithmetic
 
@@ -41,6 +46,12 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [What the out-of-range bit costs a pair](answer-costs.md)
 - [Kernels for rings above 32 bits](wide-words.md)
 - [One file per operation and layer](operation-files.md)
+- [Attention on integers](attention.md)
+- [Gather, and masks as results](gather-and-masks.md)
+- [Products of secret tensors](product-triples.md)
+- [The spline gate](spline-gate.md)
+- [Threshold gates](threshold-gates.md)
+- [Rings of more than 32 bits between the servers](wide-plans.md)
 
 ## Compiler, models and images
 
@@ -64,6 +75,9 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Floating-point, scikit-image and transposed pipelines](floating-point-inputs.md)
 - [No unchecked model reaches hospitals](publication-evidence.md)
 - [Positive evidence of a view](view-evidence.md)
+- [Compiling smooth activations and products](smooth-activations.md)
+- [Width classes in the stem](stem-classes.md)
+- [Networks that amplify perturbations](unstable-networks.md)
 
 ## Sessions, transport and memory
 
@@ -89,6 +103,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Model updates beside live scans](model-update-latency.md)
 - [The farther share as a seed](input-share-seed.md)
 - [The capacity model of `twinfer plan`](capacity-model.md)
+- [Placement of models on pairs](model-placement.md)
+- [Slow models beside fast ones](slow-models.md)
 
 ## Scheduling in 0.1.0, since replaced
 
@@ -121,6 +137,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An overlay's text: no identifier, and the same work for every result](overlay-text-cells.md)
 - [A token on loopback](loopback-tokens.md)
 - [Three limits of the gateway that stay](gateway-limits-left.md)
+- [One decision function, and no estimate of a correction](gateway-decisions.md)
 
 ## Operations
 
@@ -137,6 +154,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A clean Debian 12, and the guides as written](clean-install.md)
 - [One CASPaxos register per model name](lifecycle-register.md)
 - [An audit passes only on evidence of two parties](audit-needs-two-parties.md)
+- [Usage reports and audits after a year](a-year-of-operation.md)
 
 ## Tests and reviews
 
@@ -154,6 +172,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Secrecy review of release 0.2.0](release-secrecy-review.md)
 - [Assumptions about libraries](library-assumptions.md)
 - [The sanitizers' reports in Fontconfig and GLib](font-library-suppressions.md)
+- [A test's load lasts as long as the test](load-in-tests.md)
 
 ## Measurements of 0.1.0
 
