@@ -27,7 +27,7 @@ def test_resnet18_matches_onnx_runtime(shared_data, compile_model, compute_logit
     print("largest probability error:", abs(errors).max())
     assert abs(errors).max() <= TOLERANCE
     layers = json.loads(run_twinfer("model", "inspect", tmp_path / "model.twm", "--json").stdout)["layers"]
-    assert sum(layer["operation"] == "requantize" for layer in layers) == 17
+    assert sum(layer["operation"] == "requantize" for layer in layers) == 16 + 4  # The stem has four classes.
 
 
 def test_demo_model_matches_onnx_runtime(compile_model, compute_logits, tmp_path):
