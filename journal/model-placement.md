@@ -30,7 +30,12 @@ Of 48 replicas of 20 models on 8 pairs, the loss of a pair moves 6, and a new mo
 
 ## Result
 
-Not measured yet.
+The goal is a p99 of 3 s for 20 ResNet-18s with a rollback version each, at 3 scans/s on 8 pairs of 6 GiB. `bench/fleet/many_models.py` runs
+that, and needs an idle machine with 100 GiB. It has not been run at that size.
+
+A reduced run had the same load of models per pair: 5 models with 10 versions on 2 pairs of 6 GiB, at 0.2 scans/s. All 24 results were
+exact, and no weight mask was rebuilt, where the design study saw 15 for 20 scans. Its four servers shared 3 cores of a loaded Intel family 6, so its
+latencies (median 2.7 s, slowest 5.0 s) say nothing about the goal. It preceded the last fix below.
 
 ## What failed
 
@@ -41,10 +46,12 @@ Not measured yet.
 | Every placed model was loaded at the start | Two models that fit only alternately each held their weights, and neither got a bundle | A prefill needs memory beside the loaded active versions |
 | An unloaded version's need was the store's measurement | 1 of 2,000 seeds: with unequal worker counts, the workers' memory was counted twice | The session subtracts it |
 | Each session read its weights from the disk | A load test's p90 after a cut rose to 5.3 s against a limit of 3 s. That test is marginal: with other seeds, 1 of 9 runs also failed without placement. But the read also made recovery wait for a busy disk | The last session's weights stay for 10 s |
+| The pools took half of the memory beside the weights, by each model's recent demand | Five ResNet-18s and two published versions at 6 GiB: 7 weight masks and 30 bundles, 5,425 of 5,568 MiB reserved while idle. And a model kept its bundles when the demand moved on | Further weight masks count first, and the sum of the slots is bounded |
 
 Two faults were avoided by design. Without the rule that a failure timeout runs only while the leader's own pair is ready, each leader
 would return from a cut between the regions believing that it is alone. And a gateway's first canaries went to every connected pair, which would have loaded every model everywhere.
 
 ## Limits
 
-A start still reads and plans every stored share. The failure of a pair whose leader has another operator is not seen, so only demand replaces it.
+A start still reads and plans every stored share, one at a time: 3.3 s of CPU for 8 versions of ResNet-18 (Intel family 6, one run). So 40 would take 16 s,
+above the promised recovery of 10 s. Loading the active versions first needs a state for a share that is stored and not yet checked. The failure of a pair whose leader has another operator is not seen, so only demand replaces it.
