@@ -5,7 +5,7 @@ import json
 
 import numpy as np
 import pytest
-from compiler_fixtures import SIZE, TOLERANCE, GraphBuilder, create_session, generate_scans
+from compiler_fixtures import SIZE, TOLERANCE, GraphBuilder, compute_float_logits, create_session, generate_scans
 from PIL import Image
 
 pytest_plugins = ["compiler_fixtures"]
@@ -99,6 +99,19 @@ def test_mask_without_scores_takes_the_declared_activation(attributes, compile_m
     path = builder.save_model(tmp_path / "model.onnx", add_unet(builder, 2, **attributes)[0])
     compile_model(path, "--labels", "lung,heart", activation="sigmoid")
     assert_masks(path, ["lung", "heart"], lambda logits: 1 / (1 + np.exp(-logits)))
+
+
+def test_expected_scores_of_a_model_without_scores_are_its_masks_means(
+    compile_model, get_refusal, unseen_scans, tmp_path
+):
+    builder = GraphBuilder()
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_node("Sigmoid", add_unet(builder, 2)[0]))
+    means = compute_float_logits(path, unseen_scans).reshape(len(unseen_scans), 2, -1).mean(axis=2)
+    rows = [f"{scan},{heart:.6f},{lung:.6f}" for scan, (lung, heart) in zip(unseen_scans, means, strict=True)]
+    (tmp_path / "means.csv").write_text("\n".join(["image,heart,lung", *rows]))
+    flags = ["--labels", "lung,heart", "--expected-scores", tmp_path / "means.csv"]
+    assert "--input-range=0,1" in get_refusal(path, *flags, "--input-range", "0,255", activation=None)
+    assert "Matches --expected-scores on 16 images" in compile_model(path, *flags, activation=None).stdout
 
 
 def test_softmax_mask_beside_scores_has_a_background(compile_model, get_refusal, assert_masks, tmp_path):

@@ -57,6 +57,16 @@ def test_deeply_shared_expression_is_imported_in_parts(evaluate_onnx, tmp_path):
     np.testing.assert_allclose(evaluate_onnx(path, values), [(values + 2 * np.tanh(values)) / 3] * 2, atol=1e-4)
 
 
+def test_function_of_a_constant_whose_name_is_reused_is_refused(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    name = builder.add_node("Tanh", builder.add_constant(1))
+    product = builder.add_node("Mul", builder.add_stem(), name)
+    builder.nodes.append(helper.make_node("Relu", [product], [name]))
+    assert "is already defined" in get_refusal(
+        builder.save_model(tmp_path / "model.onnx", builder.add_classifier(product))
+    )
+
+
 def add_excitation(builder, tensor):
     activations = add_activation(builder, "silu", tensor)
     hidden = builder.add_convolution(builder.add_node("GlobalAveragePool", activations), 4, 8, 1, 1)

@@ -229,11 +229,13 @@ std::string ContractOptions::format_contract(const model::Manifest& manifest) co
     text += format_line("--deviation", join(options_.deviations));
   }
   for (const model::ContractTerm& term : model::describe_contract(manifest)) {
-    // The graph decides which maps are masks.
-    text += term.name == "masks" ? fmt::format("  masks {}\n", term.value)
-                                 : format_line(convert_to_flag(term.name), term.value);
+    if (term.name == "masks") {  // The graph decides which maps are masks.
+      text += fmt::format("  {:<24} {} (ONNX graph)\n", term.name, term.value);
+    } else if (term.name != "output_activation" || !manifest.labels.empty()) {
+      text += format_line(convert_to_flag(term.name), term.value);
+    }
   }
-  if (labels_path_.empty()) {
+  if (labels_path_.empty() && !manifest.labels.empty()) {
     text += format_line("--labels",
                         options_.labels.empty() ? "class_0,..., which no DICOM report accepts" : join(manifest.labels));
   }

@@ -103,6 +103,14 @@ double compute_limit(const ExpectedScores& expected, double tolerance) {
 
 }  // namespace
 
+std::vector<std::string> list_checked_labels(const model::Manifest& manifest) {
+  std::vector<std::string> labels = manifest.labels;
+  for (size_t index = 0; manifest.labels.empty() && index < manifest.outputs.size(); ++index) {
+    std::ranges::copy(manifest.outputs[index].map_labels, std::back_inserter(labels));
+  }
+  return labels;
+}
+
 Status check_float_scores(const Graph& graph, const CompileOptions& options, const ExpectedScores& expected) {
   PipelineSearch search(graph, options, expected);
   TWINFER_ASSIGN_OR_RETURN(const ScoreTable actual, collect_rows(search.compute_declared_scores(), expected.scans));
@@ -110,7 +118,7 @@ Status check_float_scores(const Graph& graph, const CompileOptions& options, con
   const ScoreTable errors = compute_errors(actual, expected_table);
   const double limit = compute_limit(expected, options.tolerance);
   const double negligible_error = limit / kNegligibleErrorRatio + expected.rounding_error;
-  const std::vector<std::string> labels = describe_model(graph, options)->labels;
+  const std::vector<std::string> labels = list_checked_labels(*describe_model(graph, options));
   if (errors.maxCoeff() <= limit) {
     // A wrong setting that stays within the limit on these images would exceed it on others.
     const double significant_error = limit / kSignificantErrorRatio + expected.rounding_error;
@@ -150,7 +158,12 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
     kinds[index] = classify_row(preview, scan.scores, manifest.preprocessing, tolerance);
     input_digests[index] = model::compute_digest(
         {Bytes(reinterpret_cast<const uint8_t*>(input.data()), input.size() * sizeof(*input.data()))});
-    return model::compute_prediction(manifest, evaluation.logits_fixed_point).scores;
+    model::Prediction prediction = model::compute_prediction(manifest, evaluation.logits_fixed_point);
+    for (size_t mask = 0; manifest.labels.empty() && mask < prediction.masks.size(); ++mask) {
+      const std::vector<double>& cells = prediction.masks[mask].values;
+      prediction.scores.push_back(ChannelVector::Map(cells.data(), std::ssize(cells)).mean());
+    }
+    return std::move(prediction.scores);
   };
   std::vector<Result<std::vector<double>>> rows(expected.scans.size(), std::vector<double>());
   run_in_parallel(rows.size(), [&](size_t index) { rows[index] = score_scan(index); });
@@ -161,7 +174,7 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
         ErrorCode::kFailedPrecondition,
         "{}.\nThe graph agrees in float32. Likely cause: the image is unlike the calibration images, so "
         "add such images to them; or your preprocessing differs slightly, as with another --resize-filter",
-        describe_difference(actual, expected, manifest.labels, limit));
+        describe_difference(actual, expected, list_checked_labels(manifest), limit));
   }
   ScoreEvidence evidence = {.row_count = kinds.size(), .max_score_error = error};
   std::set<model::Digest> counted_digests;

@@ -6,6 +6,9 @@
 
 namespace twinfer::compiler {
 
+// The columns of the file: the model's labels or, if it has only masks, theirs. A mask's column has its mean.
+std::vector<std::string> list_checked_labels(const model::Manifest& manifest);
+
 // Compares `expected` with the float32 scores of the imported `graph`, which needs no calibration. Fails if they
 // differ by more than the tolerance, or by a large part of it that other options explain. The error names those.
 Status check_float_scores(const Graph& graph, const CompileOptions& options, const ExpectedScores& expected);

@@ -25,6 +25,9 @@ std::vector<double> apply_outputs(const Graph& graph, std::span<const model::Out
 std::vector<double> compute_scores(const Graph& graph, std::span<const model::OutputDescription> outputs,
                                    std::vector<double> logits);
 
+// The mean of each channel of each output. `values` are the result of apply_outputs().
+std::vector<double> compute_channel_means(const Graph& graph, std::span<const double> values);
+
 using GradientVisitor = std::function<void(NodeIndex, const Matrix&)>;
 
 // The backward pass of direction . collect_logits(). Calls `visit(index, gradient)` for each node that an output

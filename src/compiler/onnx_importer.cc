@@ -225,7 +225,7 @@ class Importer {
     }
     OnnxNode node{proto, name, opset_, model_directory_};
     size_t constant_rank = 0;
-    size_t tensor_rank = 0;
+    std::optional<size_t> tensor_rank;
     for (const std::string& input_name : proto.input()) {
       node.inputs.push_back(nullptr);
       if (classifier_.is_shared(input_name) && is_defined(input_name)) {
@@ -245,7 +245,7 @@ class Importer {
         node.inputs.back() = value;
       }
     }
-    return constant_rank <= tensor_rank && function_tracker_.add_node(node);
+    return tensor_rank && constant_rank <= *tensor_rank && function_tracker_.add_node(node);
   }
 
   // A constant with one element that is a number, or null. Leaves any error to the node's importer.

@@ -62,10 +62,14 @@ Result<std::vector<double>> PipelineSearch::compute_scan_scores(const Changes& c
     std::vector<double> logits = collect_logits(
         graph,
         evaluate_graph(graph, Matrix::Map(values.data(), input.get_position_count(), input.shape.channel_count)));
+    if (manifest.labels.empty()) {
+      logits = compute_channel_means(graph, apply_outputs(graph, manifest.outputs, std::move(logits)));
+    }
     lock.lock();
     logits_by_input_.emplace(key, std::move(logits));
   }
-  return compute_scores(graph, manifest.outputs, logits_by_input_.at(key));
+  const std::vector<double>& result = logits_by_input_.at(key);
+  return manifest.labels.empty() ? result : compute_scores(graph, manifest.outputs, result);
 }
 
 std::vector<Result<std::vector<double>>> PipelineSearch::compute_declared_scores() {

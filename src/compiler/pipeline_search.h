@@ -52,6 +52,7 @@ class PipelineSearch {
   Graph transposed_graph_;  // Empty before find_cause().
   std::mutex mutex_;
   // Many changes leave a scan's input as it is, such as --windowing for a PNG file.
+  // For a model without scores, the means of its masks instead.
   std::map<std::pair<bool, model::Digest>, std::vector<double>> logits_by_input_;
 };
 

@@ -1,5 +1,6 @@
 #include "compiler/quantizer.h"
 
+#include <cfloat>
 #include <cmath>
 
 #include "compiler/attention_lowering.h"
@@ -360,7 +361,8 @@ class Quantizer {
   // A weight beyond 32 bits, or a bias beyond the ring, counts as an excess of its root, and is encoded as 0.
   model::NodeParameters encode_parameters(DoubleMatrix weights, DoubleMatrix bias, NodeIndex root) {
     const auto limit_values = [&](DoubleMatrix& values, int bit_count) {
-      if (const double largest = values.lpNorm<Eigen::Infinity>(); largest >= std::exp2(bit_count - 1)) {
+      if (const double largest = values.allFinite() ? values.lpNorm<Eigen::Infinity>() : DBL_MAX;
+          largest >= std::exp2(bit_count - 1)) {
         result_.excess_bits[root] = std::max(result_.excess_bits[root], std::ilogb(largest) + 2 - bit_count);
         values.setZero();
       }

@@ -172,8 +172,8 @@ class Tuner {
       return tune_graph();
     }
     for (const double ratio : kOutlierPeakRatios) {
-      if (!tuned.is_ok() && tuned.get_error().code == ErrorCode::kFailedPrecondition &&
-          graph_.has_spline_or_product() && ratio < max_peak_ratio_) {
+      // An outlier can also overflow float32.
+      if (!tuned.is_ok() && graph_.has_spline_or_product() && ratio < max_peak_ratio_) {
         max_peak_ratio_ = ratio;
         tuned = tune_graph();
       }
