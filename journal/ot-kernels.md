@@ -153,4 +153,41 @@ Both bases of a direction stay allocated, so that no bundle faults huge pages in
 
 ## The second kernels
 
-They check [syndromes](ot-syndrome-check.md), and serve [four parameter sets](lpn-set-choice.md).
+They check [syndromes](ot-syndrome-check.md), and serve [four parameter sets](lpn-set-choice.md). The first version of them,
+on an idle Zen 3 (family 25), took `ferret_b12` on one thread from 18.0 ns (17.6 to 21.1) to **14.7** (14.6 to 14.8). Those are
+three alternating runs. It has these changes, which were timed only together:
+
+- The check takes 0.02 AES blocks per OT instead of 1, and no product per OT.
+- A row's ten taps come from seven 32-bit words instead of ten, in a ring buffer that is no longer copied.
+- The receiver adds its last correction in the LPN code, not in a further pass, and compares indices once per eight nodes.
+
+Variants of it, in ns per OT and server, with `ferret_b11` and `ferret_b10`. Medians of three runs on that Zen 3:
+
+| Variant | 4 threads | 6 servers of 4 |
+|---|---|---|
+| **Prefetching 16 rows ahead** | 12.7; 10.8 | 26.7; 17.2 |
+| No prefetching | 18.6; 13.0 | 47.4; 27.4 |
+| 8 rows ahead | 12.5; 10.5 | 28.6; 17.6 |
+| 32 rows ahead | 12.8; 11.1 | 27.9; 17.5 |
+| 32 rows ahead, into L2 only | 12.4; 10.7 | 28.6; 18.0 |
+| Non-temporal prefetches | 12.4; 11.1 | 29.0; 16.3 |
+| Units of 4 vectors at the receiver | 12.2; 11.3 | 28.7; 17.4 |
+| Units of 8 vectors at the sender | 12.7; 10.8 | 29.1; 17.7 |
+
+Runs of one variant differ by 2 to 5 ns, so only the prefetches themselves matter. We had expected the distance and the
+interleaving with AES to be worth a nanosecond.
+
+### What the compiler did
+
+- With AVX2, GCC 12 compiled the `std::memcpy()` of each vector of taps into eight instructions that pass through the stack and
+  the integer registers. A vector store replaces it. The sender now applies the orthomorphism once for both
+  pads, and the hash's last XOR follows the packing.
+- The first prefetch of the pads' destination did nothing: GCC deleted the calls of a lambda that only prefetches, and the
+  function was one `ret`. We found it only by reading the object file.
+- The tables asked for huge pages, but `malloc` did not align them. So up to 2 MiB of each were on small pages, which is half of
+  the smallest one.
+
+### Paired OTs
+
+Not built. The design study counts a fifth fewer LPN rows for ResNet-18, and estimates 15% less OT time. They need a second
+`delta` with its own bootstrap, trees and check, and gates on 1-of-4 OTs. A smaller table gains more, without a new construction.
