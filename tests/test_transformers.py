@@ -98,6 +98,27 @@ def test_other_attention_is_refused(add_softmax, get_refusal, tmp_path):
     assert "supported only as softmax(Q K^T * scalar) V" in message
 
 
+def test_position_embedding_may_only_keep_its_size(assert_scores, get_refusal, tmp_path):
+    def save_model(size):
+        builder = TransformerBuilder()
+        sizes = builder.add_integers([1, 8, SIZE, SIZE])
+        embedding = builder.add_node("Resize", builder.add_weights(1, 8, size, size), "", "", sizes, mode="cubic")
+        features = builder.add_node("Relu", builder.add_node("Add", builder.add_stem(), embedding))
+        return builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features))
+
+    assert "interpolate them before the export" in get_refusal(save_model(SIZE // 2))
+    assert_scores(save_model(SIZE))
+
+
+def test_attention_over_too_many_tokens_is_refused_before_calibration(get_refusal, tmp_path):
+    builder = TransformerBuilder(input_shape=[1, 1, 128, 120])
+    keys = builder.add_reshape(builder.add_stem(), 1, 8, -1)
+    tokens = builder.add_node("Transpose", keys, perm=[0, 2, 1])
+    mixed = builder.add_node("MatMul", builder.add_softmax(builder.add_node("MatMul", tokens, keys)), tokens)
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_node("ReduceMean", mixed, axes=[1], keepdims=0))
+    assert "tensor elements" in get_refusal(path, calibration=tmp_path / "missing")
+
+
 def test_output_with_shuffled_channels_is_refused(get_refusal, tmp_path):
     builder = TransformerBuilder()
     means = builder.add_reshape(builder.add_node("GlobalAveragePool", builder.add_stem()), 1, 2, 4)

@@ -26,6 +26,8 @@ constexpr size_t kHoldOutPeriod = 4;
 // Leaves most of the tolerance to the program's own rounding, and to scans that calibration does not have.
 constexpr int kRoundingMargin = 3;
 constexpr int kMapRoundingMargin = 2;
+// The tensors of an attention's program with one element per head, query and key.
+constexpr size_t kMinAttentionTensorCount = 5;
 
 // Refuses, before any calibration, what model::validate_program() would refuse after it.
 Status validate_graph_size(const Graph& graph) {
@@ -38,6 +40,10 @@ Status validate_graph_size(const Graph& graph) {
   double operation_count = 0;
   for (const GraphNode& node : graph.nodes) {
     element_count += node.shape.get_element_count();
+    if (node.kind == NodeKind::kAttention) {
+      element_count += kMinAttentionTensorCount * node.group_count * node.get_position_count() *
+                       graph.nodes[node.inputs[1]].get_position_count();
+    }
     operation_count += static_cast<double>(node.shape.get_element_count()) *
                        static_cast<double>(std::max<Eigen::Index>(node.weights.rows(), node.get_tap_count()));
   }

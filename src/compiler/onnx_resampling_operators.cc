@@ -143,8 +143,15 @@ Result<AxisMap> read_resize_map(const OnnxNode& node, int64_t size, double facto
 // A Resize is a convolution if every output has the same weights. With a power of two, its coordinates are also exact
 // in float32, so that all runtimes agree. The hospital resizes the image itself better, and at no cost.
 Result<Value> import_resize(const OnnxNode& node, Graph& graph) {
-  TWINFER_ASSIGN_OR_RETURN(TensorValue tensor, node.get_view(0));
-  TWINFER_ASSIGN_OR_RETURN(const auto factors, read_resize_factors(node, tensor.dimensions));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, node.get_dimensions(0));
+  TWINFER_ASSIGN_OR_RETURN(const auto factors, read_resize_factors(node, dimensions));
+  if (node.is_constant(0)) {
+    if (std::ranges::all_of(factors, [&](double factor) { return factor == 1 && find_resize_offset(node, factor); })) {
+      return *node.inputs[0];
+    }
+    return make_model_error("it resizes a constant, such as position embeddings; interpolate them before the export");
+  }
+  TensorValue tensor = *node.get_view(0);
   const bool is_image =
       graph.nodes[tensor.node].shape.channel_count <= 3 && std::ranges::none_of(graph.nodes, &GraphNode::is_activation);
   std::map<size_t, AxisMap> maps;

@@ -221,6 +221,10 @@ Result<Value> import_transposed_convolution(const OnnxNode& node, Graph& graph) 
 // Gemm, and MatMul, which is Gemm with default attributes. The product is over the channels at each position, or over
 // all elements of a scan.
 Result<Value> import_matrix_product(const OnnxNode& node, Graph& graph) {
+  if (node.is_constant(0)) {
+    return make_model_error(
+        "input 0 is a constant, such as the learned queries of attention pooling, but must depend on the image");
+  }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
 
   TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(1));
