@@ -102,6 +102,13 @@ class InferRun {
     std::optional<Error> outage;  // If no pair was ready for it.
   };
 
+  // Describing a success takes a time that depends on its values, so only `printer_` does that.
+  struct ScanResult {
+    nlohmann::ordered_json fields = nlohmann::ordered_json::object();  // With `success`, only those of its overlay.
+    std::optional<client::Response> success;
+    Duration latency{};
+  };
+
   size_t count_pauses() {
     const TimePoint now = loop_.get_time();
     pause_count_ += now - std::exchange(pause_check_time_, now) > kMinPauseDuration ? 1 : 0;
@@ -161,7 +168,7 @@ class InferRun {
           .version_id = version_->id,
           .status = input.is_ok() ? client::RequestStatus::kRefused : client::RequestStatus::kFailed,
           .result = input.is_ok() ? *outage_ : input.get_error()};
-      finish_scan(index, describe_response(scan, version_->manifest, response, age));
+      finish_scan(index, {.fields = describe_response(scan, version_->manifest, response, age)});
       return;
     }
     const Duration deadline = from_seconds(options_.hospital.deadline_s);
@@ -181,10 +188,15 @@ class InferRun {
             return;
           }
           success_count_ += response.result.is_ok() ? 1 : 0;
-          auto result = describe_response(scan, version_->manifest, response, loop_.get_time() - start_time);
+          ScanResult result{.latency = loop_.get_time() - start_time};
+          if (response.result.is_ok()) {
+            result.success = response;
+          } else {
+            result.fields = describe_response(scan, version_->manifest, response, result.latency);
+          }
           if (response.status == client::RequestStatus::kRefused) {
             refused_scans_.push_back(
-                {index, start_time, earlier_success_count, std::move(result),
+                {index, start_time, earlier_success_count, std::move(result.fields),
                  response.attempt_count == 0 ? std::optional(response.result.get_error()) : std::nullopt});
             settle_refused_scans();
             return;
@@ -217,14 +229,14 @@ class InferRun {
         refused_scans_.push_back(std::move(scan));
       } else {
         outage_ = scan.outage ? scan.outage : outage_;
-        finish_scan(scan.index, std::move(scan.result));
+        finish_scan(scan.index, {.fields = std::move(scan.result)});
       }
     }
   }
 
   // The result keeps its scores if the overlay fails. Drawing takes longer with each positive finding, and the servers
   // see when a scan starts, so no scan waits for an overlay or shares its workers.
-  void draw_overlay(size_t index, nlohmann::ordered_json result, gateway::RequestRecord record) {
+  void draw_overlay(size_t index, ScanResult result, gateway::RequestRecord record) {
     ++pending_overlay_count_;
     start_scans();
     run_in_background(
@@ -236,7 +248,7 @@ class InferRun {
           return write_file_durably(overlay_paths_[index], picture);
         },
         [this, index, result = std::move(result)](const Status& status) mutable {
-          result[status.is_ok() ? "overlay" : "error"] =
+          result.fields[status.is_ok() ? "overlay" : "error"] =
               status.is_ok() ? escape_text(overlay_paths_[index].string())
                              : "cannot write the overlay: " + status.get_error().message;
           --pending_overlay_count_;
@@ -244,18 +256,18 @@ class InferRun {
         });
   }
 
-  void finish_scan(size_t index, nlohmann::ordered_json result) {
+  void finish_scan(size_t index, ScanResult result) {
     ++finished_count_;
-    if (result.contains("error") && error_count_++ == 0) {
-      first_error_message_ = result["error"];
+    if (result.fields.contains("error") && error_count_++ == 0) {
+      first_error_message_ = result.fields["error"];
     }
     // An earlier run's overlay of that name may show another patient.
-    if (std::error_code ignored; result.contains("error") && !overlay_paths_.empty()) {
+    if (std::error_code ignored; result.fields.contains("error") && !overlay_paths_.empty()) {
       std::filesystem::remove(overlay_paths_[index], ignored);
     }
     unprinted_results_.emplace(index, std::move(result));
     while (auto next_result = unprinted_results_.extract(printed_count_)) {
-      print_result(std::move(next_result.mapped()));
+      print_result(printed_count_, std::move(next_result.mapped()));
       ++printed_count_;
     }
     show_progress();
@@ -263,14 +275,18 @@ class InferRun {
   }
 
   // The time to print a mask depends on its values, so scans wait for it only if the output has fallen far behind.
-  void print_result(nlohmann::ordered_json result) {
+  void print_result(size_t index, ScanResult result) {
     ++printing_count_;
     run_in_background(
         printer_, 0, loop_,
-        [this, result = std::move(result)] {
+        [this, index, result = std::move(result)] {
+          auto line = result.success ? describe_response(scans_[index].string(), version_->manifest, *result.success,
+                                                         result.latency)
+                                     : nlohmann::ordered_json::object();
+          line.update(result.fields);
           progress_.erase_line();
           try {
-            print_scan_result(result, options_.hospital.prints_json);
+            print_scan_result(line, options_.hospital.prints_json);
           } catch (const std::system_error&) {
             return false;
           }
@@ -314,7 +330,7 @@ class InferRun {
   TimePoint pause_check_time_ = loop_.get_time();
   Lifetime lifetime_;
   std::string first_error_message_;
-  std::map<size_t, nlohmann::ordered_json> unprinted_results_;
+  std::map<size_t, ScanResult> unprinted_results_;
   ProgressBar progress_;  // Only `printer_` uses it.
   WorkerPool printer_{1};
   imaging::DecoderPool decoder_processes_;
