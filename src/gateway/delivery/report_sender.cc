@@ -283,8 +283,11 @@ Status ReportSender::deliver_overlay(PacsClient& association, LeasedReport repor
                  report.record.id.to_hex());
     return {};
   }
-  const auto dataset =
-      adapt_instance(build_secondary_capture(report.record, report.delivery_context, report.preview), study);
+  const std::shared_future<Result<imaging::Preview>> decoding = previews_.decode_preview(report.preview);
+  const Result<imaging::Preview>& preview = decoding.get();
+  const auto dataset = adapt_instance(
+      preview.is_ok() ? build_secondary_capture(report.record, report.delivery_context, *preview) : preview.get_error(),
+      study);
   report.is_report_stored = true;
   TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
   if (!is_current) {
@@ -301,6 +304,7 @@ void ReportSender::monitor_overdue_reports() {
     if (const Result<size_t> count = queue_.count_overdue_reports(); count.is_ok()) {
       overdue_report_count_.Set(double(*count));
     }
+    previews_.clear_entries();
     sleep_until_stopped(kOverduePollInterval);
   }
 }

@@ -19,6 +19,7 @@
 #include "gateway/core/access_log.h"
 #include "gateway/core/outcome_counter.h"
 #include "gateway/delivery/pacs_query.h"
+#include "gateway/delivery/preview_cache.h"
 #include "gateway/spool/report_queue.h"
 
 namespace twinfer::gateway {
@@ -70,6 +71,7 @@ class ReportSender {
   OutcomeCounter attempts_;
   OutcomeCounter overlays_;
   prometheus::Gauge& overdue_report_count_;
+  PreviewCache previews_;
   std::stop_source stop_source_;
 
   std::mutex opening_mutex_;  // Held by the one worker that may open an association next.

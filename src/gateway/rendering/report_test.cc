@@ -156,8 +156,7 @@ TEST_F(ReportTest, FailsForAUidThatStartsWithAnEqualsSign) {
 
 TEST_F(ReportTest, ReportAndOverlayAreBuiltForEveryValueThatIsAccepted) {
   using namespace std::string_literals;
-  const std::string preview =
-      imaging::encode_preview({imaging::allocate_image(8, 8, 1), 8, 8}, imaging::PreviewCoding::kJpegLs);
+  const imaging::Preview preview = {imaging::allocate_image(8, 8, 1), 8, 8};
   version_->manifest.labels[0] = "=bactérienne\\<b>";
   for (const std::string& value :
        {"=1"s, "\\\\"s, "a\0b"s, "\xff\xfe\x1b"s, "\x1b$B\r\n%s<"s, "+9999"s, std::string(1024, '9')}) {

@@ -44,11 +44,9 @@ Status write_pixels(const imaging::Image& picture, DcmItem& dataset) {
 
 Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord& record,
                                                             std::string_view delivery_context,
-                                                            std::string_view encoded_preview) {
+                                                            const imaging::Preview& preview) {
   TWINFER_ASSIGN_OR_RETURN(const ReportSubject subject, parse_subject(record, delivery_context));
   const imaging::DicomAttributes& source = subject.source;
-  TWINFER_ASSIGN_OR_RETURN(const auto preview,
-                           imaging::decode_preview(encoded_preview, imaging::PreviewCoding::kJpegLs));
   TWINFER_ASSIGN_OR_RETURN(const imaging::Image picture, render_result(record, preview));
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));

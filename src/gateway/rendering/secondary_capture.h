@@ -5,14 +5,14 @@
 
 #include "gateway/core/request.h"
 #include "imaging/dicom_attributes.h"
+#include "imaging/overlay/preview.h"
 
 namespace twinfer::gateway {
 
 // An RGB Secondary Capture in a series of its own in the image's study. Its UIDs are as stable as the report's.
-// `encoded_preview` has imaging::PreviewCoding::kJpegLs.
 Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord& record,
                                                             std::string_view delivery_context,
-                                                            std::string_view encoded_preview);
+                                                            const imaging::Preview& preview);
 
 // Whether a gateway has built this image. A PACS that forwards every image also forwards those.
 bool is_overlay(const imaging::DicomAttributes& attributes);

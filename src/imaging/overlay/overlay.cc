@@ -38,7 +38,11 @@ std::vector<Taps> compute_taps(uint32_t pixel_count, AxisRange input, AxisRange 
   return axis;
 }
 
-void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image) {
+// A gray image for each colour channel, on which the compiler vectorises the loops.
+using Planes = std::array<Image, 3>;
+
+void tint_image(const HeatLayer& layer, const ImageRegion& region, Planes& planes) {
+  const Image& image = planes[0];
   std::vector<float> wide_rows(size_t{layer.height} * image.width);
   const std::vector<Taps> columns = compute_taps(image.width, region.columns, layer.region.columns, layer.width);
   for (size_t index = 0; index < wide_rows.size(); ++index) {
@@ -47,9 +51,8 @@ void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image)
       wide_rows[index] += taps.weights[tap] * layer.levels[index / image.width * layer.width + taps.indices[tap]];
     }
   }
-  const Colour colour = layer.colour;
-  uint8_t* pixel = image.samples.data();
-  std::vector<int> opacities(image.width);
+  std::vector<int16_t> opacities(image.width);
+  size_t row_offset = 0;
   for (const Taps& taps : compute_taps(image.height, region.rows, layer.region.rows, layer.height)) {
     std::vector<float> levels(image.width);
     for (size_t tap = 0; tap < taps.indices.size(); ++tap) {
@@ -59,42 +62,65 @@ void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image)
     }
     // Without a branch, so that the time does not depend on the levels.
     std::ranges::transform(levels, opacities.begin(), [](float level) {
-      return std::clamp(static_cast<int>(256 * kMaxOpacity * (2 * level - 1)), 0, static_cast<int>(256 * kMaxOpacity));
+      return static_cast<int16_t>(
+          std::clamp(static_cast<int>(256 * kMaxOpacity * (2 * level - 1)), 0, static_cast<int>(256 * kMaxOpacity)));
     });
-    for (const int opacity : opacities) {
-      for (size_t channel = 0; channel < colour.size(); ++channel) {
-        pixel[channel] += opacity * (colour[channel] - pixel[channel]) / 256;
-      }
-      pixel += colour.size();
+    for (size_t channel = 0; channel < planes.size(); ++channel) {
+      uint8_t* row = &planes[channel].samples[row_offset];
+      // The product fits into 16 bits, since an opacity is at most 128.
+      std::transform(opacities.begin(), opacities.end(), row, row,
+                     [colour = layer.colour[channel]](int16_t opacity, uint8_t sample) {
+                       return static_cast<uint8_t>(sample + static_cast<int16_t>(opacity * (colour - sample)) / 256);
+                     });
     }
+    row_offset += image.width;
   }
 }
 
-// Converts to RGB. Sets `is_cropped` if any pixel is outside `region`.
-Image darken_cropped_pixels(const Image& scan, const ImageRegion& region, bool& is_cropped) {
-  Image result = allocate_image(scan.height, scan.width, 3);
-  const std::vector<Taps> columns = compute_taps(scan.width, region.columns);
-  const auto is_outside = [](const Taps& taps) { return !taps.is_in_input; };
-  const size_t begin = 3 * (std::ranges::find_if_not(columns, is_outside) - columns.begin());
-  const size_t end = begin + 3 * std::ranges::count(columns, true, &Taps::is_in_input);
-  if (scan.channel_count == 3) {
-    result.samples = scan.samples;
-  } else {
-    for (uint8_t* destination = result.samples.data(); const uint8_t sample : scan.samples) {
-      destination = std::fill_n(destination, 3, sample);
+Planes split_channels(const Image& scan) {
+  if (scan.channel_count == 1) {
+    return {scan, scan, scan};
+  }
+  Planes planes;
+  for (size_t channel = 0; channel < planes.size(); ++channel) {
+    planes[channel] = allocate_image(scan.height, scan.width, 1);
+    for (size_t index = 0; index < scan.get_pixel_count(); ++index) {
+      planes[channel].samples[index] = scan.samples[planes.size() * index + channel];
     }
   }
+  return planes;
+}
+
+Image merge_channels(const Planes& planes) {
+  Image image = allocate_image(planes[0].height, planes[0].width, 3);
+  const uint8_t* green = planes[1].samples.data();
+  const uint8_t* blue = planes[2].samples.data();
+  for (uint8_t* destination = image.samples.data(); const uint8_t red : planes[0].samples) {
+    *destination++ = red;
+    *destination++ = *green++;
+    *destination++ = *blue++;
+  }
+  return image;
+}
+
+// Returns whether any pixel is outside `region`.
+bool darken_cropped_pixels(const ImageRegion& region, Image& scan) {
+  const std::vector<Taps> columns = compute_taps(scan.width, region.columns);
+  const auto is_outside = [](const Taps& taps) { return !taps.is_in_input; };
+  const size_t begin = scan.channel_count * (std::ranges::find_if_not(columns, is_outside) - columns.begin());
+  const size_t end = begin + scan.channel_count * std::ranges::count(columns, true, &Taps::is_in_input);
+  bool is_cropped = false;
   const auto darken_samples = [&](std::span<uint8_t> samples) {
     is_cropped |= !samples.empty();
     std::ranges::for_each(samples, [](uint8_t& sample) { sample /= 2; });
   };
   for (size_t offset = 0; const Taps& taps : compute_taps(scan.height, region.rows)) {
-    const std::span row = std::span(result.samples).subspan(offset, result.get_row_size());
+    const std::span row = std::span(scan.samples).subspan(offset, scan.get_row_size());
     darken_samples(row.first(taps.is_in_input ? begin : end));
     darken_samples(row.subspan(end));
     offset += row.size();
   }
-  return result;
+  return is_cropped;
 }
 
 Reorientation invert_reorientation(Reorientation change) {
@@ -140,10 +166,11 @@ Result<Image> render_overlay(const Preview& preview, const Preprocessing& prepro
                              std::vector<TextRow> rows) {
   const ImageRegion region = find_input_region(preview.source_height, preview.source_width, preprocessing);
   const uint32_t side_length = std::max({preview.image.height, preview.image.width, kMinShownSideLength});
-  bool is_cropped = false;
-  Image scan = darken_cropped_pixels(resize_long_side(preview.image, side_length), region, is_cropped);
-  std::for_each(layers.rbegin(), layers.rend(), [&](const HeatLayer& layer) { tint_image(layer, region, scan); });
-  scan = reorient_image(std::move(scan), invert_reorientation(preview.reorientation));
+  Image scan = resize_long_side(preview.image, side_length);
+  const bool is_cropped = darken_cropped_pixels(region, scan);
+  Planes planes = split_channels(scan);
+  std::for_each(layers.rbegin(), layers.rend(), [&](const HeatLayer& layer) { tint_image(layer, region, planes); });
+  scan = reorient_image(merge_channels(planes), invert_reorientation(preview.reorientation));
   if (is_cropped) {
     rows.push_back({.text = "The model has not seen the darkened margins.", .font_size = 14, .starts_section = true});
   }
