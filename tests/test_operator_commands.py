@@ -528,3 +528,12 @@ def test_a_server_refuses_settings_that_name_no_single_lpn_set(run_twinfer, star
         ):
             edited_path.write_text(f"{lines}\n{path.read_text()}")
             assert problem in run_twinfer("server", "--config", edited_path, check=False).stderr
+
+
+def test_the_plan_sizes_a_gateway_for_a_week_of_results_and_for_an_outage(run_twinfer, write_model):
+    command = ["plan", write_model("residual", 1), "--json", "--peak-rate", 20]
+    default = json.loads(run_twinfer(*command).stdout)["gateway"]
+    larger = json.loads(run_twinfer(*command, "--scans-per-day", 2e6, "--outage-minutes", 1500).stdout)["gateway"]
+    assert 7 * 200_000 * 1200 / 2**20 < default["result_limit_mib"] <= 4096
+    assert larger["result_limit_mib"] == pytest.approx(10 * default["result_limit_mib"], abs=10)
+    assert larger["spool_limit_mib"] == pytest.approx(100 * default["spool_limit_mib"], abs=100)

@@ -9,6 +9,8 @@
 #include "cli/scan_output.h"
 #include "config/node_config.h"
 #include "dealer/dealer_client.h"
+#include "gateway/spool/admission.h"
+#include "model/contract.h"
 #include "model/model_file.h"
 #include "server/context.h"
 #include "supply/two_party_source/two_party_source.h"
@@ -31,6 +33,7 @@ struct PlanOptions {
   double transfer_price_per_gb = 0.02;
   double dealer_transfer_price_per_gb = 0;
   double core_price_per_hour = 0.04;
+  double outage_minutes = 15;
   bool prints_json = false;
 };
 
@@ -129,6 +132,26 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
   return fields;
 }
 
+// For one spool that gets all scans, at the default retention.
+Json plan_gateway(const model::Manifest& manifest, const PlanOptions& options) {
+  constexpr double kRecordBytes = 1200;  // Without the outputs.
+  constexpr double kDeliveryContextBytes = 500;
+  constexpr double kPreviewBytes = 200'000;
+  constexpr double kInputElementBytes = 2;     // At most.
+  constexpr double kOneSenderShare = 7.0 / 8;  // See gateway::is_within_share().
+  const double live_fraction = gateway::kCapacityFractions[size_t(gateway::Priority::kLive)];
+  const double retention_days = to_seconds(gateway::SpoolOptions().retention) / (24 * 3600);
+  const double result_bytes =
+      kRecordBytes + static_cast<double>(sizeof(int32_t) * model::get_output_element_count(manifest.program));
+  const ring::Shape& shape = model::get_input_shape(manifest);
+  const double work_bytes = kInputElementBytes * shape.height * shape.width * shape.channel_count +
+                            kDeliveryContextBytes +
+                            (model::has_thresholds(manifest) || model::has_heat_maps(manifest) ? kPreviewBytes : 0);
+  const double outage_scan_count = 60 * options.outage_minutes * options.peak_scans_per_s;
+  return {{"result_limit_mib", round_up_to_mib(retention_days * options.scans_per_day * result_bytes / live_fraction)},
+          {"spool_limit_mib", round_up_to_mib(outage_scan_count * work_bytes / (live_fraction * kOneSenderShare))}};
+}
+
 // A plan with dealers has every key of one without.
 void print_comparison(const Json& without_dealers, const Json& with_dealers) {
   const auto print_row = [](std::string_view key, std::string_view left, std::string_view right) {
@@ -152,11 +175,15 @@ Status run_plan(const PlanOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(Json with_dealers, plan_fleet(model, protocol::Mode::kDealer, options));
   const Result<Json> result = plan_fleet(model, protocol::Mode::kPair, options);
   const Json without_dealers = result.is_ok() ? *result : Json{{"error", result.get_error().message}};
+  const Json gateway = plan_gateway(model.manifest, options);
   if (options.prints_json) {
+    with_dealers["gateway"] = gateway;
     with_dealers["two_party"] = without_dealers;
     print_fields(with_dealers, true);
   } else {
     print_comparison(without_dealers, with_dealers);
+    fmt::print("\nA gateway that gets all of these scans needs result_limit_mib = {} and spool_limit_mib = {}\n",
+               gateway["result_limit_mib"].dump(), gateway["spool_limit_mib"].dump());
   }
   return {};
 }
@@ -175,6 +202,9 @@ void add_plan_command(CLI::App& parent) {
   command.add_option("--pairs", options->pair_count, "Plan for this many pairs, instead of the minimum and its spares")
       ->check(create_range_validator(1.0, kMaxPairCount).description(""));
   add_number("--scans-per-day", options->scans_per_day, 0, "For the daily traffic")->capture_default_str();
+  add_number("--outage-minutes", options->outage_minutes, 0,
+             "Of the pairs or the PACS at the peak, for a gateway's spool")
+      ->capture_default_str();
   add_number("--price-per-gb", options->transfer_price_per_gb, 0, "Between the regions, in any currency")
       ->capture_default_str();
   add_number("--dealer-price-per-gb", options->dealer_transfer_price_per_gb, 0,

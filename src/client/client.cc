@@ -139,9 +139,6 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
   }
-  if (response.has_witnesses() && witness_listener_) {
-    witness_listener_(channel, response.witnesses());
-  }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
     const wire::ModelAnswer& answer = response.model_answer();
@@ -258,7 +255,7 @@ void Client::update_channels() {
     }
   }
   pool_.set_required_channels(placements_.take_required_channels());
-  pool_.update_channels(requests_.size(), needs_all_pairs_ || resolver_.needs_more_pairs());
+  pool_.update_channels(requests_.size(), resolver_.needs_more_pairs());
 }
 
 void Client::run_periodic_checks() {

@@ -130,13 +130,6 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // One for each open request.
   std::vector<std::shared_ptr<const model::ModelVersion>> list_requested_versions() const;
 
-  // For a gateway: see src/gateway/restore_witness.h. `listener` gets the witnesses of each server that connects.
-  void set_witness_listener(Callback<void(PairChannel&, const wire::Witnesses&)> listener) {
-    witness_listener_ = std::move(listener);
-  }
-  // While this is true, the client connects to every pair.
-  void set_needs_all_pairs(bool needs_all_pairs) { needs_all_pairs_ = needs_all_pairs; }
-
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);
   // Ends the request `id` with `cause`, unless it has ended or a responsive pair has accepted it. Returns whether it
@@ -221,8 +214,6 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   std::optional<std::vector<std::shared_ptr<const model::ModelVersion>>> pending_versions_;
   TimePoint next_report_time_;
   ScanListener scan_listener_;
-  Callback<void(PairChannel&, const wire::Witnesses&)> witness_listener_;
-  bool needs_all_pairs_ = false;
   SubmissionListener submission_listener_;
   std::optional<std::set<PairId>> checked_pair_ids_;
   Lifetime lifetime_;

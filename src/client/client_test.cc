@@ -275,15 +275,6 @@ TEST_F(ClientTest, RefusesAPairOfOneOperator) {
               HasSubstr("both servers"));
 }
 
-TEST_F(ClientTest, PassesOnOnlyTheFirstWitnessOfAConnection) {
-  start_fleet(1);
-  size_t witness_count = 0;
-  client_->set_witness_listener([&](PairChannel&, const wire::Witnesses&) { ++witness_count; });
-  pairs_[0]->repeats_witness = true;
-  loop_.run_for(5s);
-  EXPECT_EQ(witness_count, 2);
-}
-
 TEST_F(ClientTest, FollowsActivationsAndIgnoresStaleServers) {
   start_fleet(2);
   EXPECT_EQ((*resolve_model("tiny"))->id, models_[0].version->id);

@@ -123,21 +123,6 @@ void PairChannel::send_record(Party party, const wire::SignedRecord& record) {
   }
 }
 
-bool PairChannel::awaits_witness() const {
-  return std::ranges::any_of(
-      links_, [](const Link& link) { return link.connection ? !link.has_returned_witness : !link.last_error; });
-}
-
-void PairChannel::send_witness(const std::string& witness) {
-  wire::ClientRequest request;
-  request.set_witness(witness);
-  for (const Party party : kParties) {
-    if (get_link(party).has_returned_witness) {
-      send_request(party, request);
-    }
-  }
-}
-
 void PairChannel::send_demands(const admission::Demands& demands) {
   const bool is_due = demand_time_ ? demands.empty() || loop_.get_time() - *demand_time_ >= admission::kReportInterval
                                    : !demands.empty();
@@ -233,8 +218,6 @@ void PairChannel::handle_message(Party party, transport::Message message) {
     link.last_error.reset();
   } else if (response->has_servable_versions()) {
     link.servable_versions = response->servable_versions();
-  } else if (response->has_witnesses() && std::exchange(link.has_returned_witness, true)) {
-    return;  // The gateway answers it, so a repetition would let a server time the event loop.
   }
   observer_.handle_response(*this, party, *response, std::move(message.payload));
 }

@@ -34,7 +34,7 @@ class PairChannel {
    public:
     virtual ~Observer() = default;
 
-    // Every message except a connection error or a repeated witness. The channel has already applied a load report.
+    // Every message except a connection error. The channel has already applied a load report.
     virtual void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
                                  Buffer payload) = 0;
     virtual void handle_connection(PairChannel& channel, Party party) = 0;
@@ -78,10 +78,6 @@ class PairChannel {
   std::vector<ModelVersionId> list_servable_versions() const;
   // Does nothing if the record exceeds the server's limit.
   void send_record(Party party, const wire::SignedRecord& record);
-  // A server that has not failed may still answer a gateway's description with a witness.
-  bool awaits_witness() const;
-  // To each server that has answered with one.
-  void send_witness(const std::string& witness);
 
   // Sends the first demand and the end of all demands at once, and otherwise one update per admission::kReportInterval.
   void send_demands(const admission::Demands& demands);
@@ -112,7 +108,6 @@ class PairChannel {
     std::optional<Error> last_error;
     std::optional<wire::LoadReport> load;
     wire::ServableVersions servable_versions;
-    bool has_returned_witness = false;
     TimePoint load_time;
     TimePoint last_message_time;
   };

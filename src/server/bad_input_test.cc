@@ -163,30 +163,6 @@ TEST_F(BadInputTest, FrameThatDoesNotFitItsBatchFailsTheScanExplicitly) {
   }
 }
 
-TEST_F(BadInputTest, ReconnectionsOfOneGatewayEvictNoWitnessOfAnother) {
-  wire::ClientRequest request;
-  request.set_witness("stopped");
-  hospital_->send_request(Party::kLeader, request);
-  run_for(1s);
-  const auto network = harness_->get_internet().create_network(
-      "other", {.role = identity::Role::kHospital, .organisation = "hospital", .name = "other"});
-  for (int index = 0; index <= wire::kMaxWitnessCount; ++index) {
-    std::unique_ptr<transport::Connection> connection;
-    network->connect_to(harness_->get_endpoint(Party::kLeader), [&](auto result) { connection = *std::move(result); });
-    ASSERT_TRUE(harness_->get_loop().run_until([&] { return connection != nullptr; }, 10s));
-    request.set_witness(std::to_string(index));
-    connection->send_message(request);
-    run_for(50ms);
-  }
-  request.mutable_description()->set_gateway_name("hospital");
-  hospital_->send_request(Party::kLeader, request);
-  run_for(1s);
-  const auto& values = hospital_->get_witnesses().values();
-  ASSERT_EQ(values.size(), wire::kMaxWitnessCount);
-  EXPECT_EQ(values[0], "stopped");
-  EXPECT_EQ(values[1], "2");
-}
-
 TEST(ReceiveBudgetTest, SlowHospitalLeavesHalfOfTheMemoryToOthers) {
   const auto budget = std::make_shared<ReceiveBudget>(2000);
   budget->set_max_share_bytes(100);

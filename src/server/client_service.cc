@@ -15,7 +15,6 @@ static_assert(std::endian::native == std::endian::little, "shares are copied to 
 
 // Bounds the number of queued attempts with small inputs.
 constexpr size_t kMinChargedBytes = size_t{64} << 10;
-constexpr size_t kMaxWitnessBytes = 256;
 constexpr size_t kMaxDescriptionBytes = 1024;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kFollowerReportInterval = 400ms;
@@ -233,9 +232,6 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
   if (request.has_description()) {
     return handle_description(client, request.description());
   }
-  if (request.has_witness()) {
-    return store_witness(client_id, request.witness());
-  }
   if (request.has_usage_counter()) {
     return usage_.add_client_counter(client.connection->get_peer().organisation, request.usage_counter());
   }
@@ -265,46 +261,12 @@ Status ClientService::handle_description(Client& client, const wire::ClientDescr
   const bool is_first = !std::exchange(client.description, description);
   if (is_first) {
     send_servable_versions(client);
-    send_witness(client);
   }
   // A later description with an error answers an update, which is not repeated.
   if (is_first || description.pair_update_error().empty()) {
     send_pair_update(client);
   }
   return {};
-}
-
-Status ClientService::store_witness(uint64_t client_id, const std::string& witness) {
-  if (witness.size() > kMaxWitnessBytes) {
-    return make_error(ErrorCode::kProtocolViolation, "the witness has {} bytes, above the limit of {}", witness.size(),
-                      kMaxWitnessBytes);
-  }
-  const auto& peer = clients_.at(client_id).connection->get_peer();
-  std::vector<Witness>& witnesses = hospitals_.at(peer.organisation).witnesses;
-  std::erase_if(witnesses, [&](const Witness& entry) { return entry.client_id == client_id; });
-  witnesses.push_back({client_id, peer.name, witness});
-  if (std::ssize(witnesses) > wire::kMaxWitnessCount) {
-    // Evicts the oldest one of the gateway that has the most, so that its reconnections displace no other gateway's.
-    std::map<std::string, size_t> counts;
-    for (const Witness& entry : witnesses) {
-      ++counts[entry.gateway_name];
-    }
-    witnesses.erase(
-        std::ranges::max_element(witnesses, {}, [&](const Witness& entry) { return counts[entry.gateway_name]; }));
-  }
-  return {};
-}
-
-void ClientService::send_witness(const Client& client) const {
-  if (client.description->gateway_name().empty()) {
-    return;
-  }
-  wire::ClientResponse response;
-  wire::Witnesses& witnesses = *response.mutable_witnesses();
-  for (const Witness& witness : hospitals_.at(client.connection->get_peer().organisation).witnesses) {
-    witnesses.add_values(witness.value);
-  }
-  client.connection->send_message(response);
 }
 
 void ClientService::handle_cluster_change() {

@@ -53,23 +53,15 @@ class ClientService {
     std::optional<wire::ClientDescription> description;
     bool has_pending_versions = false;  // Only a gateway reports them.
   };
-  struct Witness {
-    uint64_t client_id = 0;
-    std::string gateway_name;
-    std::string value;
-  };
   struct Hospital {
     size_t connection_count = 0;
     size_t queued_count = 0;
-    std::vector<Witness> witnesses;  // The most recent one last.
   };
 
   Status handle_message(uint64_t client_id, const transport::Message& message);
   Status handle_demands(uint64_t client_id, const wire::Demands& message);
   Status handle_attempt(uint64_t client_id, const wire::Attempt& message, const transport::Message& share);
   Status handle_description(Client& client, const wire::ClientDescription& description);
-  Status store_witness(uint64_t client_id, const std::string& witness);
-  void send_witness(const Client& client) const;
   void send_pair_update(const Client& client) const;
   void send_servable_versions(const Client& client) const;
   void answer_query(const Client& client, const wire::ModelQuery& query) const;

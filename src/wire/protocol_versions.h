@@ -29,9 +29,6 @@ struct ProtocolVersions {
   }
 };
 
-// Per hospital and server.
-inline constexpr int kMaxWitnessCount = 256;
-
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.
 inline constexpr uint32_t kEvaluationVersion = 5;

@@ -59,11 +59,6 @@ void FakePair::accept_connection(size_t party_index, std::unique_ptr<transport::
 }
 
 void FakePair::send_load_report(transport::Connection& connection) const {
-  if (repeats_witness) {
-    wire::ClientResponse witness;
-    witness.mutable_witnesses();
-    connection.send_message(witness);
-  }
   wire::ClientResponse response;
   response.mutable_load()->set_is_ready(is_ready && !is_partner_silent);
   response.mutable_load()->set_is_partner_silent(is_partner_silent);

@@ -58,7 +58,6 @@ class FakePair {
   bool is_ready = true;
   bool is_partner_silent = false;  // Also delays the outputs.
   bool drops_attempts = false;
-  bool repeats_witness = false;  // With every load report.
   std::optional<wire::AttemptRefused> refusal;
   std::function<void(wire::OutputShare&, Buffer&)> corrupt_follower_output;
   std::function<void(const std::vector<uint32_t>& input, std::vector<int64_t>& logits)> edit_logits;

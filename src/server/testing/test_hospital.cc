@@ -65,8 +65,6 @@ void TestHospital::handle_response(size_t party_index, const transport::Message&
     loads_[party_index] = response.load();
   } else if (response.has_connection_error()) {
     connection_errors_[party_index] = response.connection_error();
-  } else if (response.has_witnesses()) {
-    witnesses_ = response.witnesses();
   } else if (response.has_update()) {
     AttemptHistory::Answer& answer =
         histories_[*AttemptId::parse_bytes(response.update().attempt_id())].answers[party_index];

@@ -43,7 +43,6 @@ class TestHospital {
   const std::map<AttemptId, AttemptHistory>& get_histories() const { return histories_; }
   const wire::LoadReport& get_load(Party party) const { return loads_[get_party_index(party)]; }
   const wire::Error& get_connection_error(Party party) const { return connection_errors_[get_party_index(party)]; }
-  const wire::Witnesses& get_witnesses() const { return witnesses_; }
   // Runs the simulation until both servers have answered every attempt.
   bool wait_for_answers(Duration timeout = std::chrono::seconds(30));
 
@@ -55,7 +54,6 @@ class TestHospital {
   std::array<std::unique_ptr<transport::Connection>, 2> connections_;
   std::array<wire::LoadReport, 2> loads_;
   std::array<wire::Error, 2> connection_errors_;
-  wire::Witnesses witnesses_;
   std::map<AttemptId, AttemptHistory> histories_;
   size_t final_update_count_ = 0;
 };
