@@ -46,6 +46,9 @@ class SensitivityMeter {
       if (index == 0 || node.has_own_scale() || (node.is_linear() && roots_[index] == index)) {
         result_.squared_gradients[index].setZero(static_cast<Index>(inputs.count), node.shape.channel_count);
       }
+      if (node.kind == NodeKind::kThreshold) {
+        result_.thresholds.try_emplace(index, node.shape.channel_count, inputs.count);
+      }
       if (node.function) {
         result_.splines.try_emplace(index, graph, index, inputs.count);
       }
@@ -79,6 +82,9 @@ class SensitivityMeter {
       hessian.append_factorization_tasks(tasks);
     }
     const Eigen::RowVectorXd scan_weights = result_.get_importances() / static_cast<double>(inputs_.count);
+    for (auto& [index, threshold] : result_.thresholds) {
+      threshold.finish_scans(graph_, index, scan_weights, result_.squared_gradients);
+    }
     for (auto& entry : result_.splines) {
       tasks.emplace_back([&] { entry.second.finish_scans(scan_weights); });
     }
@@ -99,6 +105,9 @@ class SensitivityMeter {
               sums.row(static_cast<Index>(scan)) += row.cast<double>().cwiseAbs2();
             }
           }
+          if (graph_.nodes[index].kind == NodeKind::kThreshold) {
+            result_.thresholds.at(index).add_input_gradient(scan, gradient);
+          }
           if (const GraphNode& node = graph_.nodes[index]; node.kind == NodeKind::kCentering) {
             // The mean is rounded to the input's step, and all channels share that error.
             NodeIndex source = node.inputs[0];
@@ -117,6 +126,8 @@ class SensitivityMeter {
         [&](NodeIndex index, const Matrix& gradient) {
           if (const GraphNode& node = graph_.nodes[index]; node.function) {
             result_.splines.at(index).add_scan(scan, tensors[node.inputs[0]], gradient);
+          } else if (node.kind == NodeKind::kThreshold) {
+            result_.thresholds.at(index).add_result_gradient(scan, gradient);
           }
         });
   }
