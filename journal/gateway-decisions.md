@@ -51,7 +51,7 @@ While a PACS keeps an original beside a copy with new UIDs, the original gets it
 | Compare the old and the new rules on random sequences before the switch | They differ by design wherever an estimate acted. The new test checks the invariants instead |
 
 The study expected 15,200 lines. The result has about 18,000: the query, the rechecks and the tombstones had added 2,800 since its count, and
-concurrent transactions added more.
+[concurrent transactions](concurrent-spool.md) added more.
 
 ## Tests
 
