@@ -77,3 +77,16 @@ More than seven flights would save about 100 bits in the ten largest layers, and
 
 In a profile of a server that generates and evaluates MobileNetV3 (Intel family 6, loaded), the gates' interpreter takes 1.6% of the time,
 storing pads 3.5%, and generating OTs 62%. So the gates' own code was not tuned: bytes, flights and OTs decide.
+
+## On a pair
+
+EfficientNet-B0 equalled the reference in each run, at 30 ms and 1 Gbit/s. Both servers, the link's shaper and any dealers shared **four** cores of a
+loaded machine (Intel family 6), so these are upper bounds. An idle pair with 14 cores per server was not measured; its prediction is 11.0 s.
+
+| Three scans each | Latency, s | Core-s per server, with the refill | Peak memory, with two pooled bundles |
+|---|---|---|---|
+| With dealers | 14.3, 13.0, 13.1 | 4.7 to 8.1 | 2.5 GiB |
+| Without | 16.6, 16.5, 16.6 | 18.2 to 20.6 | 6.9 GiB |
+
+A trace shows one cost that the model lacks: the two sides of a large spline send different amounts, such as 32.5 and 24.5 MB, and the link waits for
+the larger. Swapping the sides for half of a tensor would balance them, for one more flight.
