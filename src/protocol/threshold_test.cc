@@ -77,8 +77,10 @@ TEST_P(ThresholdModeTest, IsExactForEachThresholdAndOutputRing) {
 TEST_P(ThresholdModeTest, RandomGraphsAreExact) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     model::CompiledModel model = model::testing::build_random_model(seed, {.has_thresholds = true});
-    testing::expect_exact_result(
-        seed % 4 == 0 ? model::testing::widen_rings(std::move(model), 38, seed) : std::move(model), GetParam(), seed);
+    if (seed % 4 == 0) {
+      model = model::testing::widen_rings(std::move(model), 38, seed);
+    }
+    testing::expect_exact_result(model, GetParam(), seed);
   }
 }
 

@@ -19,10 +19,6 @@ class DeferredReportTest : public testing::SpoolFixture {
     EXPECT_TRUE(spool_->get_reports().defer_report(claim_report().value(), "absent", 1h).is_ok());
     return spool_->get_reports().list_reports(0, std::nullopt, 1)->at(0);
   }
-
-  void hold_report(RequestId id) {
-    SpoolFixture::hold_report(id);
-  }
 };
 
 TEST_F(DeferredReportTest, DelayDoublesAndTheReportIsOverdueAfterAnHourButNeverGivenUp) {

@@ -134,7 +134,7 @@ TEST_F(OverlayStorageTest, ReadsTheVarintLogitsOfFormat2) {
   change_record(id.to_bytes(), [&](wire::SpooledRequest& stored) {
     stored.clear_logits_fixed_point();
     stored.mutable_varint_logits()->Assign(logits.begin(), logits.end());
-});
+  });
   EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, logits);
 }
 

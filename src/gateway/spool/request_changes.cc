@@ -128,7 +128,8 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
                   RequestContents* submitted) {
   using enum ActionKind;
   const auto* refusal = std::get_if<RefusalEvent>(&event);
-  if (action.kind == kSupersede || refusal != nullptr || std::holds_alternative<RejectionNoteEvent>(event) || std::holds_alternative<MoveEvent>(event)) {
+  if (action.kind == kSupersede || refusal != nullptr || std::holds_alternative<RejectionNoteEvent>(event) ||
+      std::holds_alternative<MoveEvent>(event)) {
     record_outdated_report(transaction, row);
   }
   if (refusal != nullptr) {

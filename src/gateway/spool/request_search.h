@@ -36,8 +36,8 @@ struct SearchResult {
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
   std::string report_outage;
   uint64_t clock_us = 0;  // Of the search.
-  // Other patients' requests with a match's study, SOP instance UID or input. Those may be the right patients, so they are
-  // kept.
+  // Other patients' requests with a match's study, SOP instance UID or input. Those may be the right patients, so they
+  // are kept.
   std::set<RequestId> kept_copy_ids;
   std::vector<RequestId> orphaned_ids;  // Set for an erasure: the other requests with RecheckMark::kOrphaned.
   // `orphaned_ids` reflects the PACS's corrections that are older than this. Absent: no age is known.

@@ -71,9 +71,10 @@ TEST_F(TombstoneStoreTest, FileReplacesADamagedDocument) {
 TEST_F(TombstoneStoreTest, ImportSkipsARequestThatAResendHasConfirmedSinceTheEntry) {
   const RequestId confirmed_id = add_request().id;
   const RequestId erased_id = add_request().id;
-  change_record(confirmed_id.to_bytes(), [&](wire::SpooledRequest& stored) {  // As release 0.2.1 does in a restored spool.
-    stored.set_confirmation_time_us(get_wall_time().time_since_epoch().count());
-});
+  change_record(confirmed_id.to_bytes(),
+                [&](wire::SpooledRequest& stored) {  // As release 0.2.1 does in a restored spool.
+                  stored.set_confirmation_time_us(get_wall_time().time_since_epoch().count());
+                });
   const std::string entry = fmt::format(
       R"({{"time":"2000-01-01T00:00:00.000Z","client":"a","action":"erase","outcome":"ok","request_ids":["{}","{}"]}})",
       confirmed_id.to_hex(), erased_id.to_hex());

@@ -150,7 +150,9 @@ class SpoolFixture : public ::testing::Test {
     change_row(id, [&](Transaction&, RequestRow& row) { apply_change(row.stored.value()); });
   }
   void hold_report(RequestId id) {
-    change_row(id.to_bytes(), [](Transaction& transaction, RequestRow& row) { apply_report_event(transaction, row, ReportEvent::kHold); });
+    change_row(id.to_bytes(), [](Transaction& transaction, RequestRow& row) {
+      apply_report_event(transaction, row, ReportEvent::kHold);
+    });
   }
   size_t count_stored_bytes() {
     const SpoolUsage usage = *spool_->run_maintenance();
