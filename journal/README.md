@@ -26,6 +26,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Choosing the LPN parameter set](lpn-set-choice.md)
 - [One OT stream for a session](ot-stream.md)
 - [Checking syndromes instead of every OT](ot-syndrome-check.md)
+- [Vector checksums](checksum-kernels.md)
 
 ## Protocol and arithmetic
 
@@ -78,6 +79,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Compiling smooth activations and products](smooth-activations.md)
 - [Width classes in the stem](stem-classes.md)
 - [Networks that amplify perturbations](unstable-networks.md)
+- [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
 
 ## Sessions, transport and memory
 
