@@ -79,7 +79,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Compiling smooth activations and products](smooth-activations.md)
 - [Width classes in the stem](stem-classes.md)
 - [Networks that amplify perturbations](unstable-networks.md)
-- [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
 
 ## Sessions, transport and memory
 
@@ -140,6 +139,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A token on loopback](loopback-tokens.md)
 - [Three limits of the gateway that stay](gateway-limits-left.md)
 - [One decision function, and no estimate of a correction](gateway-decisions.md)
+- [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
 
 ## Operations
 
