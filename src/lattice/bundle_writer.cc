@@ -59,9 +59,24 @@ void BasicBundleWriter<Word, Mask>::run_task(size_t task_index, const BasicMaskS
     } else if (step.kind == StepKind::kExchangeSamples) {
       write_samples(step, part);
     } else {
-      sink(step.index, step.range.begin, get_input_mask(step.index).subspan(step.range.begin, step.range.get_size()));
+      emit_mask(step, sink);
     }
   });
+}
+
+template <ring::RingWord Word, typename Mask>
+void BasicBundleWriter<Word, Mask>::emit_mask(const Step& step, const BasicMaskSink<Word>& sink) const {
+  const Opening& opening = layout_.openings[step.index];
+  const std::span<const Word> mask = get_input_mask(step.index);
+  if (opening.fold.row_count == 1) {
+    sink(step.index, step.range.begin, mask.subspan(step.range.begin, step.range.get_size()));
+    return;
+  }
+  SecretArray<Word> words(step.range.get_size());
+  for (size_t index = 0; index < words.size(); ++index) {
+    words[index] = mask[opening.find_folded_index(step.range.begin + index)];
+  }
+  sink(step.index, step.range.begin, words);
 }
 
 template <ring::RingWord Word, typename Mask>

@@ -32,9 +32,11 @@ class BasicBundleWriter {
   const Mask& get_mask() const { return mask_; }
   // The evaluations or the spectrum of s.
   std::span<const double> get_secret(size_t key_index) const { return secrets_[key_index]; }
+  // In the order of the opening's folded shape.
   std::span<const Word> get_input_mask(size_t opening_index) const { return input_masks_[opening_index]; }
 
  private:
+  void emit_mask(const Step& step, const BasicMaskSink<Word>& sink) const;
   void write_keys(size_t batch_index, MutableBytes message);
   void write_samples(const Step& step, MutableBytes message);
 

@@ -125,6 +125,24 @@ TEST(ExactnessTest, RandomWideNetworksAreExactOnEveryTarget) {
   EXPECT_GE(wide_count, 40);
 }
 
+TEST(ExactnessTest, FoldedOpeningsAreExactInBothSchemes) {
+  size_t folded_count = 0;
+  for (uint32_t seed = 0; seed < 120; ++seed) {
+    const ring::WindowAxis rows{1 + seed % 7, 1 + seed % 4, 1, seed % 5};
+    const ring::WindowAxis columns{1 + seed / 7 % 5, 1 + seed / 4 % 3, 1, seed / 3 % 4};
+    Network network = create_single_layer({12, 24, 1 + seed % 3}, 17, {rows, columns}, 26 + seed % 11);
+    // The second part has a further use, with another stride.
+    network.add_layer({network.add_opening({12, 24, 2}), 0}, 3, {{2, rows.stride, 1, 1}, {3, columns.stride}}, 20);
+    network.add_layer({1}, 2, create_window(1, 5), 20);
+    const Layout layout = network.create_scheme(kSmallParameters)->layout;
+    folded_count += layout.openings[0].fold.get_pixel_count() > 1 ? 1 : 0;
+    ASSERT_EQ(count_wrong_outputs(declare_norms(network, seed % 2 * 30), kSmallParameters, WeightKind::kUniform), 0U)
+        << "seed " << seed;
+  }
+  EXPECT_GT(folded_count, 80U);
+  EXPECT_EQ(create_resnet18(27).create_scheme(kStandardParameters)->layout.openings[0].get_tile_count(), 4U);
+}
+
 TEST(ExactnessTest, ARingAboveTheLimitIsRefused) {
   const Network network = create_single_layer({1, 1, 1}, 1, {}, kMaxRingBits + 1);
   const auto scheme = create_triple_scheme(kStandardParameters, network.layers, network.openings);

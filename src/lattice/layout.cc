@@ -18,6 +18,8 @@ constexpr size_t kMaxPanelCount = size_t{1} << 17;
 constexpr size_t kMaxProductCount = size_t{1} << 17;
 // Windows are split until they span at most this part of a tile, which bounds the overlap of tiles.
 constexpr size_t kTilePixelsPerWindowPixel = 4;
+// A fold pads each window with zero weights. This many more terms take less time than the saved polynomial products.
+constexpr size_t kMaxAddedTermCount = 64;
 // The FFTs of a polynomial of weights take about as long as this many of its terms.
 constexpr size_t kMaxDirectTermsPerPolynomial = 24;
 
@@ -103,9 +105,46 @@ void share_padding(Opening& opening, const Coverage& columns) {
   }
 }
 
-Status append_products(Layout& layout, const OpeningShape& opening, std::array<size_t, 2> max_spans) {
-  for (const LayerInput& use : opening.uses) {
+// Requires that the block size is 1, or the stride of an undilated window.
+ring::WindowAxis fold_window(const ring::WindowAxis& axis, uint32_t block_size) {
+  const uint32_t leading_count = count_leading_taps(axis, block_size);
+  return {static_cast<uint32_t>(divide_rounding_up(leading_count + axis.size, block_size)), axis.stride / block_size,
+          axis.dilation, (axis.pad_begin + leading_count) / block_size};
+}
+
+ring::Shape fold_shape(const ring::Shape& shape, Fold fold) {
+  return {shape.height / fold.row_count, shape.width / fold.column_count, shape.channel_count * fold.get_pixel_count()};
+}
+
+Fold select_fold(const Layout& layout, const OpeningShape& opening) {
+  if (opening.uses.empty() || size_t{opening.shape.height} * opening.shape.width <= layout.parameters.degree) {
+    return {};
+  }
+  const ring::Window& first_window = layout.layers[opening.uses.front().layer_index].shape.window;
+  const Fold fold{first_window.rows.stride, first_window.columns.stride};
+  const auto fits_axis = [](const ring::WindowAxis& axis, uint32_t block_size, uint32_t input_size) {
+    return axis.stride == block_size && axis.dilation == 1 && input_size % block_size == 0;
+  };
+  const auto fits_use = [&](const LayerInput& use) {
     const ring::ConvolutionShape& shape = layout.layers[use.layer_index].shape;
+    const auto& [rows, columns] = shape.window;
+    if (shape.group_count != 1 || !fits_axis(rows, fold.row_count, opening.shape.height) ||
+        !fits_axis(columns, fold.column_count, opening.shape.width)) {
+      return false;
+    }
+    const size_t tap_count = size_t{fold_window(rows, fold.row_count).size} *
+                             fold_window(columns, fold.column_count).size * fold.get_pixel_count();
+    return (tap_count - size_t{rows.size} * columns.size) * opening.shape.channel_count <= kMaxAddedTermCount;
+  };
+  return std::ranges::all_of(opening.uses, fits_use) ? fold : Fold{};
+}
+
+Status append_products(Layout& layout, const OpeningShape& opening, Fold fold, std::array<size_t, 2> max_spans) {
+  for (const LayerInput& use : opening.uses) {
+    ring::ConvolutionShape shape = layout.layers[use.layer_index].shape;
+    shape.input = fold_shape(opening.shape, fold);
+    shape.window = {fold_window(shape.window.rows, fold.row_count),
+                    fold_window(shape.window.columns, fold.column_count)};
     const std::vector<ProductAxis> row_parts = split_window(shape, 0, max_spans[0]);
     const std::vector<ProductAxis> column_parts = split_window(shape, 1, max_spans[1]);
     if (layout.products.size() + row_parts.size() * column_parts.size() > kMaxProductCount) {
@@ -124,10 +163,12 @@ Status append_products(Layout& layout, const OpeningShape& opening, std::array<s
 Status append_opening(Layout& layout, const OpeningShape& shape) {
   const size_t degree = layout.parameters.degree;
   const size_t first_product_index = layout.products.size();
+  const Fold fold = select_fold(layout, shape);
+  const ring::Shape folded_shape = fold_shape(shape.shape, fold);
   const auto get_coverage = [&] {
-    return compute_coverage(shape.shape, std::span(layout.products).subspan(first_product_index));
+    return compute_coverage(folded_shape, std::span(layout.products).subspan(first_product_index));
   };
-  TWINFER_RETURN_IF_ERROR(append_products(layout, shape, {UINT32_MAX, UINT32_MAX}));
+  TWINFER_RETURN_IF_ERROR(append_products(layout, shape, fold, {UINT32_MAX, UINT32_MAX}));
   if (const auto [rows, columns] = get_coverage(); rows.get_size() * columns.get_size() > degree) {
     std::array max_spans{rows.span, columns.span};
     while (max_spans[0] * max_spans[1] * kTilePixelsPerWindowPixel > degree) {
@@ -135,12 +176,13 @@ Status append_opening(Layout& layout, const OpeningShape& shape) {
       span = divide_rounding_up(span, 2);
     }
     layout.products.resize(first_product_index);
-    TWINFER_RETURN_IF_ERROR(append_products(layout, shape, max_spans));
+    TWINFER_RETURN_IF_ERROR(append_products(layout, shape, fold, max_spans));
   }
-  Opening opening{shape.shape, shape.ring_bits, select_tiles(get_coverage(), degree)};
+  Opening opening{folded_shape, shape.ring_bits, select_tiles(get_coverage(), degree)};
+  opening.fold = fold;
   share_padding(opening, get_coverage()[1]);
   opening.pixel_stride = std::bit_floor(degree / opening.get_tile_pixel_count());
-  opening.polynomial_count = divide_rounding_up(shape.shape.channel_count, opening.pixel_stride);
+  opening.polynomial_count = divide_rounding_up(folded_shape.channel_count, opening.pixel_stride);
   opening.first_key_index = layout.key_count;
   layout.key_count += opening.get_tile_count();
   layout.polynomial_count = std::max(layout.polynomial_count, opening.polynomial_count);
@@ -154,7 +196,8 @@ Status append_panels(Layout& layout, uint32_t product_index) {
   const size_t group_input_count = shape.input.channel_count / shape.group_count;
   const size_t group_output_count = shape.output.channel_count / shape.group_count;
   const size_t first_input = product.use.first_input_channel;
-  const size_t end_input = first_input + layout.openings[product.opening_index].shape.channel_count;
+  const Opening& opening = layout.openings[product.opening_index];
+  const size_t end_input = first_input + opening.shape.channel_count / opening.fold.get_pixel_count();
   const size_t first_panel = first_input / group_input_count * group_output_count / kPanelWidth;
   const size_t end_output = divide_rounding_up(end_input, group_input_count) * group_output_count;
   for (size_t channel = first_panel * kPanelWidth; channel < end_output; channel += kPanelWidth) {
@@ -177,6 +220,15 @@ Range TileAxis::get_owned_offsets(size_t tile_index) const {
                                           first_offset, static_cast<int64_t>(extent)));
   };
   return {find_offset(0), find_offset(input_size)};
+}
+
+size_t Opening::find_folded_index(size_t element_index) const {
+  // A row of a block is contiguous in both tensors.
+  const size_t run_size = shape.channel_count / fold.row_count;
+  const size_t run_index = element_index / run_size;
+  const size_t row = run_index / shape.width;
+  const size_t pixel_index = row / fold.row_count * shape.width + run_index % shape.width;
+  return pixel_index * shape.channel_count + row % fold.row_count * run_size + element_index % run_size;
 }
 
 std::vector<TilePixel> Opening::list_tile_pixels(size_t tile_index) const {
@@ -265,6 +317,9 @@ bool Layout::has_dense_window(const Panel& panel) const {
 
 Range Layout::find_input_channels(const Product& product, Range output_channels) const {
   const ring::ConvolutionShape& shape = layers[product.use.layer_index].shape;
+  if (shape.group_count == 1) {
+    return {0, openings[product.opening_index].shape.channel_count};
+  }
   const size_t group_output_count = shape.output.channel_count / shape.group_count;
   const size_t first_input = product.use.first_input_channel;
   const auto find_group_begin = [&](size_t group_index) {

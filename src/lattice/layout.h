@@ -5,6 +5,9 @@
 // weight is the coefficient of X^-n, where n is its input's distance from the window's first coefficient, so that the
 // product's coefficient there is the output. This extends the coefficient packing of Cheetah (Huang, Lu, Hong and Ding,
 // USENIX Security 2022). New here: the interleaving of channels, the splitting of windows, and the shared padding.
+//
+// If all windows of a large opening have one stride, each block of that many pixels may be *folded* into the channels
+// of one pixel. The windows then have stride 1, so fewer tiles give the same outputs.
 #pragma once
 
 #include <algorithm>
@@ -84,8 +87,22 @@ struct TilePixel {
   size_t input_pixel_index = 0;
 };
 
+// The rows and columns of the tensor that one pixel of an opening holds. Its channels are ordered by row, by column
+// and then by the tensor's channel.
+struct Fold {
+  uint32_t row_count = 1;
+  uint32_t column_count = 1;
+
+  uint32_t get_pixel_count() const { return row_count * column_count; }
+};
+
+// The taps by which a window moves to start at the first pixel of a block of `block_size`.
+constexpr uint32_t count_leading_taps(const ring::WindowAxis& axis, uint32_t block_size) {
+  return (block_size - axis.pad_begin % block_size) % block_size;
+}
+
 struct Opening {
-  ring::Shape shape;
+  ring::Shape shape;  // After the fold.
   unsigned ring_bits = 0;
   std::array<TileAxis, 2> axes;  // Rows, then columns. Tiles and their pixels are numbered row by row.
   size_t pixel_stride = 0;       // A power of two.
@@ -95,6 +112,7 @@ struct Opening {
   // Where a tile holds whole rows, a window reads this much of its row's right padding from the next row's left
   // padding. As many pixels of padding follow the tile's last row.
   size_t shared_padding_count = 0;
+  Fold fold;
 
   size_t get_tile_count() const { return axes[0].tile_count * axes[1].tile_count; }
   size_t get_tile_pixel_count() const { return axes[0].extent * axes[1].extent + shared_padding_count; }
@@ -102,6 +120,8 @@ struct Opening {
   std::array<size_t, 2> split_tile_index(size_t tile_index) const {
     return {tile_index / axes[1].tile_count, tile_index % axes[1].tile_count};
   }
+  // The index, after the fold, of an element of the tensor.
+  size_t find_folded_index(size_t element_index) const;
   std::vector<TilePixel> list_tile_pixels(size_t tile_index) const;
   // Element i holds the channels of coefficient i of a pixel in that batch of polynomials, one per lane.
   std::vector<ring::Range> list_batch_channels(size_t batch_index) const;

@@ -42,8 +42,10 @@ std::vector<Contributions> list_contributions(const Layout& layout) {
   std::vector<Contributions> layers(layout.layers.size());
   for (const Product& product : layout.products) {
     const ring::ConvolutionShape& shape = layout.layers[product.use.layer_index].shape;
-    const uint32_t channel_count = std::min(layout.openings[product.opening_index].shape.channel_count,
-                                            shape.input.channel_count / shape.group_count);
+    const Opening& opening = layout.openings[product.opening_index];
+    const size_t channel_count =
+        std::min<size_t>(opening.shape.channel_count,
+                         size_t{shape.input.channel_count} / shape.group_count * opening.fold.get_pixel_count());
     Contribution& contribution = layers[layout.get_sum_index(product.use.layer_index)][product.opening_index];
     contribution.term_count += static_cast<double>(product.get_tap_count() * channel_count);
     contribution.product_count += 1;

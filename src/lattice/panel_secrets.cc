@@ -35,12 +35,24 @@ void PanelSecrets<Word>::load_weights(size_t panel_index, const BasicWeightSourc
     std::transform(&words[skipped_count], &words[skipped_count] + channels.get_size(),
                    term_weights + (channels.begin - panel.output_channels.begin),
                    [=](Word word) { return static_cast<Weight>(word << unused_bits) >> unused_bits; });
-    term_weights += kPanelWidth;
   };
+  const Opening& opening = scheme_->layout.get_opening(panel);
+  const auto [row_count, column_count] = opening.fold;
+  const size_t channel_count = opening.shape.channel_count / opening.fold.get_pixel_count();
   for (size_t row = product.axes[0].taps.begin; row < product.axes[0].taps.end; ++row) {
     for (size_t column = product.axes[1].taps.begin; column < product.axes[1].taps.end; ++column) {
       for (size_t channel = panel.input_channels.begin; channel < panel.input_channels.end; ++channel) {
-        load_term(row * shape.window.columns.size + column, product.use.first_input_channel + channel);
+        // A tap before the window wraps to one beyond it. Both have zero weights.
+        const size_t block_pixel = channel / channel_count;
+        const size_t tap_row =
+            row * row_count + block_pixel / column_count - count_leading_taps(shape.window.rows, row_count);
+        const size_t tap_column =
+            column * column_count + block_pixel % column_count - count_leading_taps(shape.window.columns, column_count);
+        if (tap_row < shape.window.rows.size && tap_column < shape.window.columns.size) {
+          load_term(tap_row * shape.window.columns.size + tap_column,
+                    product.use.first_input_channel + channel % channel_count);
+        }
+        term_weights += kPanelWidth;
       }
     }
   }
