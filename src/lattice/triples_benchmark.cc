@@ -112,6 +112,17 @@ void measure_planning(benchmark::State& state) {
   }
 }
 
+// One block of each stage of ResNet-50, half of whose products are in 1x1 layers.
+Network create_bottlenecks() {
+  Network network;
+  for (uint32_t side = 56, width = 64; side >= 7; side /= 2, width *= 2) {
+    network.add_layer({network.add_opening({side, side, 4 * width})}, width, {}, kRingBits);
+    network.add_layer({network.add_opening({side, side, width})}, width, create_window(3, 1, 1), kRingBits);
+    network.add_layer({network.add_opening({side, side, width})}, 4 * width, {}, kRingBits);
+  }
+  return network;
+}
+
 // The layers of the simulator's smallest model.
 Network create_tiny_network() {
   Network network = create_single_layer({8, 8, 1}, 4, create_window(3, 1, 1), kRingBits);
@@ -135,6 +146,17 @@ BENCHMARK_CAPTURE(measure_bundle, resnet18_32_bits, create_resnet18(32), kStanda
     ->Unit(benchmark::kMillisecond)
     ->Iterations(10);
 BENCHMARK_CAPTURE(measure_bundle, resnet18_36_bits, create_resnet18(36), kStandardParameters)
+    ->Unit(benchmark::kMillisecond)
+    ->Iterations(10);
+BENCHMARK_CAPTURE(measure_mask, bottlenecks, create_bottlenecks(), kStandardParameters)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(measure_bundle, bottlenecks, create_bottlenecks(), kStandardParameters)
+    ->Unit(benchmark::kMillisecond)
+    ->Iterations(10);
+BENCHMARK_CAPTURE(measure_mask, bottlenecks_short, declare_norms(create_bottlenecks(), kSquaredNormBits),
+                  kStandardParameters)
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(measure_bundle, bottlenecks_short, declare_norms(create_bottlenecks(), kSquaredNormBits),
+                  kStandardParameters)
     ->Unit(benchmark::kMillisecond)
     ->Iterations(10);
 BENCHMARK_CAPTURE(measure_mask, tiny, create_tiny_network(), kSmallParameters)->Unit(benchmark::kMicrosecond);

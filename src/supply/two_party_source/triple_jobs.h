@@ -15,11 +15,11 @@
 
 namespace twinfer::supply {
 
-// The `Party` of the scheme that lattice::visit_scheme() selects.
-template <template <typename> typename Party>
-using AnyScheme = std::variant<std::unique_ptr<Party<lattice::UniformWeights<uint32_t>>>,
-                               std::unique_ptr<Party<lattice::UniformWeights<uint64_t>>>,
-                               std::unique_ptr<Party<lattice::ShortWeights>>>;
+// The `State` of the scheme that lattice::visit_scheme() selects.
+template <template <typename> typename State>
+using AnyScheme = std::variant<std::unique_ptr<State<lattice::UniformWeights<uint32_t>>>,
+                               std::unique_ptr<State<lattice::UniformWeights<uint64_t>>>,
+                               std::unique_ptr<State<lattice::ShortWeights>>>;
 
 // What the bundles of one weight mask need. Its destruction wipes Cost::mask_memory_bytes.
 struct DigestedMask {
