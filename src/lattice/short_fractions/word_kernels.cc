@@ -20,13 +20,23 @@ namespace {
 
 using ring::HWY_NAMESPACE::multiply_add_words;
 
-// The width of the fastest multiplication.
-constexpr unsigned kFastProductBits = HWY_TARGET == HWY_AVX3_DL ? 52 : 64;
 // A register block has this many rows and vectors of output channels.
 constexpr size_t kBlockRowCount = kVectorSize == kLaneCount ? 8 : 4;
 constexpr size_t kBlockVectorCount = kVectorSize == kLaneCount ? 2 : 1;
 // The weights of this many terms stay in the first-level cache.
 constexpr size_t kBlockTermCount = 128;
+
+// Calls `visit` with the width of the fastest multiplication that has `product_bits`.
+template <typename Visitor>
+void visit_multiplier([[maybe_unused]] unsigned product_bits, const Visitor& visit) {
+#if HWY_TARGET == HWY_AVX3_DL
+  if (product_bits <= 52) {
+    visit(std::integral_constant<unsigned, 52>());
+    return;
+  }
+#endif
+  visit(std::integral_constant<unsigned, 64>());
+}
 
 HWY_INLINE Words load_words(const uint64_t* words) { return hn::LoadU(WordTag(), words); }
 HWY_INLINE void store_words(Words values, uint64_t* words) { hn::StoreU(values, WordTag(), words); }
@@ -341,14 +351,14 @@ class WinogradKernel {
 }  // namespace
 
 void convolve_words_on_target(const WordProduct& product, std::span<const size_t> input_offsets, uint64_t* sums) {
-  (product.product_bits <= kFastProductBits ? convolve_directly<kFastProductBits>
-                                            : convolve_directly<64>)(product, input_offsets, sums);
+  visit_multiplier(product.product_bits,
+                   [&](auto bits) { convolve_directly<decltype(bits)::value>(product, input_offsets, sums); });
 }
 
 void convolve_dense_window_on_target(const WordProduct& product, const DenseWindow& window, uint64_t* sums) {
   WinogradKernel kernel(product, window);
-  product.product_bits + kWinogradExtraBits <= kFastProductBits ? kernel.add_outputs<kFastProductBits>(sums)
-                                                                : kernel.add_outputs<64>(sums);
+  visit_multiplier(product.product_bits + kWinogradExtraBits,
+                   [&](auto bits) { kernel.add_outputs<decltype(bits)::value>(sums); });
 }
 
 }  // namespace twinfer::lattice::HWY_NAMESPACE

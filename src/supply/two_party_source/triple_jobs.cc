@@ -64,7 +64,7 @@ Status TripleJob::run_task(const pipeline::JobTask& task, Bytes received, Mutabl
 template <typename Scheme>
 Status TripleJob::run_party_task(lattice::BundleParty<Scheme>& party, const pipeline::JobTask& task, Bytes received,
                                  MutableBytes message) {
-  constexpr size_t kStoreIndex = sizeof(typename Scheme::Word) / sizeof(uint64_t);
+  constexpr size_t kStoreIndex = ring::kWordBits<typename Scheme::Word> / 64;
   if (MatrixPlan::has_task(task)) {
     TWINFER_RETURN_IF_ERROR(matrices_.run_task(task, received, message));
   } else if (is_write_task(task)) {
