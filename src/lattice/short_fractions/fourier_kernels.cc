@@ -100,37 +100,15 @@ HWY_INLINE void visit_vectors(size_t first, size_t size, const Visitor& visit) {
   }
 }
 
-// Fetches an array from memory while a transform computes, one cache line for each vector of butterflies.
-class Prefetcher {
- public:
-  Prefetcher() = default;
-  explicit Prefetcher(std::span<const double> values) : values_(values.data()), size_(values.size()) {}
-
-  HWY_INLINE void fetch_next_line() {
-    if (index_ < size_) {
-      prefetch_element(values_, index_);
-      index_ += kVectorSize;
-    }
-  }
-
- private:
-  const double* values_ = nullptr;
-  size_t size_ = 0;
-  size_t index_ = 0;
-};
-
 // Two levels of butterflies on one block.
 template <bool kIsForward>
-HWY_INLINE void apply_levels(const double* roots, double* block, size_t size, size_t block_index,
-                             Prefetcher& prefetcher) {
+HWY_INLINE void apply_levels(const double* roots, double* block, size_t size, size_t block_index) {
   const size_t quarter = size / 4;
   const Complex outer = broadcast_complex(roots, block_index);
   const Complex lower = broadcast_complex(roots, 2 * block_index);
   const Complex upper = multiply_by_i(lower);
   visit_vectors(0, quarter, [&](size_t offset) HWY_ATTR {
     double* item = block + offset;
-    prefetcher.fetch_next_line();
-    prefetcher.fetch_next_line();
     Complex first = load_complex(item);
     Complex second = load_complex(item + quarter);
     Complex third = load_complex(item + 2 * quarter);
@@ -156,31 +134,25 @@ HWY_INLINE void apply_levels(const double* roots, double* block, size_t size, si
 // Depth first. Calls `finish` with the offset and size of each completed leaf.
 template <typename Visitor>
 void split_block(const double* roots, double* batch, size_t offset, size_t size, size_t block_index,
-                 Prefetcher& shared_prefetcher, const Visitor& finish) {
-  // A copy stays in registers.
-  Prefetcher prefetcher = shared_prefetcher;
+                 const Visitor& finish) {
   if (size > kLeafSize) {
-    apply_levels<true>(roots, batch + offset, size, block_index, prefetcher);
-    shared_prefetcher = prefetcher;
+    apply_levels<true>(roots, batch + offset, size, block_index);
     for (size_t part = 0; part < 4; ++part) {
-      split_block(roots, batch, offset + part * (size / 4), size / 4, 4 * block_index + part, shared_prefetcher,
-                  finish);
+      split_block(roots, batch, offset + part * (size / 4), size / 4, 4 * block_index + part, finish);
     }
     return;
   }
   for (size_t block_count = 1, block_size = size; block_size > kSlotSize; block_count *= 4, block_size /= 4) {
     for (size_t block = 0; block < block_count; ++block) {
-      apply_levels<true>(roots, batch + offset + block * block_size, block_size, block_index * block_count + block,
-                         prefetcher);
+      apply_levels<true>(roots, batch + offset + block * block_size, block_size, block_index * block_count + block);
     }
   }
-  shared_prefetcher = prefetcher;
   finish(offset, size);
 }
 
 // `load` returns the coefficients from an index of the batch on.
 template <typename Loader, typename Visitor>
-void transform_forward(const Loader& load, std::span<double> batch, const Visitor& finish, Prefetcher prefetcher = {}) {
+void transform_forward(const Loader& load, std::span<double> batch, const Visitor& finish) {
   const double* roots = get_roots();
   const size_t half = batch.size() / 2;
   double* values = batch.data();
@@ -189,25 +161,23 @@ void transform_forward(const Loader& load, std::span<double> batch, const Visito
     const size_t index = offset / kSlotSize * kLaneCount + offset % kSlotSize;
     Complex first{load(index), load(index + half)};
     Complex second{load(index + half / 2), load(index + half / 2 + half)};
-    prefetcher.fetch_next_line();
     split_pair(first, second, root);
     store_complex(first, values + offset);
     store_complex(second, values + offset + half);
   });
-  split_block(roots, values, 0, half, 2, prefetcher, finish);
-  split_block(roots, values, half, half, 3, prefetcher, finish);
+  split_block(roots, values, 0, half, 2, finish);
+  split_block(roots, values, half, half, 3, finish);
 }
 
 // `size` is a power of two. Calls `prepare` with the offset and size of each leaf before it is read.
 template <typename Visitor>
 void join_block(const double* roots, double* batch, size_t offset, size_t size, size_t block_index,
                 const Visitor& prepare) {
-  Prefetcher idle_prefetcher;
   if (size > 2 * kLeafSize) {
     for (size_t part = 0; part < 4; ++part) {
       join_block(roots, batch, offset + part * (size / 4), size / 4, 4 * block_index + part, prepare);
     }
-    apply_levels<false>(roots, batch + offset, size, block_index, idle_prefetcher);
+    apply_levels<false>(roots, batch + offset, size, block_index);
     return;
   }
   prepare(offset, size);
@@ -228,8 +198,7 @@ void join_block(const double* roots, double* batch, size_t offset, size_t size, 
   while ((block_count /= 4) > 0) {
     const size_t block_size = size / block_count;
     for (size_t block = 0; block < block_count; ++block) {
-      apply_levels<false>(roots, batch + offset + block * block_size, block_size, block_index * block_count + block,
-                          idle_prefetcher);
+      apply_levels<false>(roots, batch + offset + block * block_size, block_size, block_index * block_count + block);
     }
   }
 }
@@ -334,6 +303,8 @@ void subtract_spectra_on_target(const int8_t* secrets, const ProductOperands& op
         const bool is_continued = (run & (stride * kSlotSize - 1)) != 0;
         Complex sum = is_continued ? load_complex(output) : Complex{hn::Zero(FloatTag()), hn::Zero(FloatTag())};
         for (size_t slot = run; slot < run + run_size; slot += kSlotSize) {
+          prefetch_ahead(digests + slot + kLeafSize);
+          prefetch_ahead(digests + slot + kLeafSize + kLaneCount);
           const Complex factor = broadcast_complex(secret, slot / kSlotSize);
           const Complex term = multiply_add_complex(
               load_complex(digests + slot + lane), {hn::Neg(factor.real), hn::Neg(factor.imaginary)},
@@ -344,8 +315,7 @@ void subtract_spectra_on_target(const int8_t* secrets, const ProductOperands& op
       }
     }
   };
-  transform_forward([=](size_t index) HWY_ATTR { return load_secrets(secrets + index); }, batch, multiply_leaf,
-                    Prefetcher(operands.digests));
+  transform_forward([=](size_t index) HWY_ATTR { return load_secrets(secrets + index); }, batch, multiply_leaf);
   join_block(get_roots(), values, 0, batch.size() / stride, 1, kIgnoreLeaf);
 }
 
