@@ -20,8 +20,9 @@ namespace {
 // A pair needs about 16 scans in flight to fill a 1 Gbit/s link with a 30 ms round trip.
 constexpr size_t kScansPerPair = 16;
 constexpr size_t kMaxDefaultConcurrency = 256;
+constexpr size_t kMaxPrintingCount = 16;
 constexpr size_t kMaxDecoderThreadCount = 8;
-// A longer gap between two checks is a pause of this process: it was suspended, or the reader of stdout blocked it.
+// A longer gap between two checks is a pause of this process.
 constexpr Duration kMinPauseDuration = std::chrono::seconds(1);
 constexpr Duration kPauseCheckPeriod = std::chrono::milliseconds(100);
 
@@ -101,6 +102,13 @@ class InferRun {
     std::optional<Error> outage;  // If no pair was ready for it.
   };
 
+  // Describing a success takes a time that depends on its values, so only `printer_` does that.
+  struct ScanResult {
+    nlohmann::ordered_json fields = nlohmann::ordered_json::object();  // With `success`, only those of its overlay.
+    std::optional<client::Response> success;
+    Duration latency{};
+  };
+
   size_t count_pauses() {
     const TimePoint now = loop_.get_time();
     pause_count_ += now - std::exchange(pause_check_time_, now) > kMinPauseDuration ? 1 : 0;
@@ -118,6 +126,7 @@ class InferRun {
         [this, version_id, &status, earlier_pause_count = count_pauses()](client::VersionResult version) {
           if (version.is_ok()) {
             version_ = *version;
+            show_progress();
             start_scans();
           } else if (count_pauses() > earlier_pause_count) {
             loop_.post_after(kPauseCheckPeriod, lifetime_.bind_callback([this, version_id, &status] {
@@ -131,11 +140,11 @@ class InferRun {
   }
 
   void start_scans() {
-    progress_.show_progress(finished_count_, error_count_);
-    if (finished_count_ == scans_.size()) {
+    if (finished_count_ == scans_.size() && printing_count_ == 0) {
       loop_.request_stop();
     }
-    for (; started_count_ < std::min(scans_.size(), finished_count_ + pending_overlay_count_ + concurrency_);
+    for (; printing_count_ < kMaxPrintingCount &&
+           started_count_ < std::min(scans_.size(), finished_count_ + pending_overlay_count_ + concurrency_);
          ++started_count_) {
       decode_scan(started_count_, Duration::zero());
     }
@@ -159,7 +168,7 @@ class InferRun {
           .version_id = version_->id,
           .status = input.is_ok() ? client::RequestStatus::kRefused : client::RequestStatus::kFailed,
           .result = input.is_ok() ? *outage_ : input.get_error()};
-      finish_scan(index, describe_response(scan, version_->manifest, response, age));
+      finish_scan(index, {.fields = describe_response(scan, version_->manifest, response, age)});
       return;
     }
     const Duration deadline = from_seconds(options_.hospital.deadline_s);
@@ -179,10 +188,15 @@ class InferRun {
             return;
           }
           success_count_ += response.result.is_ok() ? 1 : 0;
-          auto result = describe_response(scan, version_->manifest, response, loop_.get_time() - start_time);
+          ScanResult result{.latency = loop_.get_time() - start_time};
+          if (response.result.is_ok()) {
+            result.success = response;
+          } else {
+            result.fields = describe_response(scan, version_->manifest, response, result.latency);
+          }
           if (response.status == client::RequestStatus::kRefused) {
             refused_scans_.push_back(
-                {index, start_time, earlier_success_count, std::move(result),
+                {index, start_time, earlier_success_count, std::move(result.fields),
                  response.attempt_count == 0 ? std::optional(response.result.get_error()) : std::nullopt});
             settle_refused_scans();
             return;
@@ -215,14 +229,14 @@ class InferRun {
         refused_scans_.push_back(std::move(scan));
       } else {
         outage_ = scan.outage ? scan.outage : outage_;
-        finish_scan(scan.index, std::move(scan.result));
+        finish_scan(scan.index, {.fields = std::move(scan.result)});
       }
     }
   }
 
   // The result keeps its scores if the overlay fails. Drawing takes longer with each positive finding, and the servers
   // see when a scan starts, so no scan waits for an overlay or shares its workers.
-  void draw_overlay(size_t index, nlohmann::ordered_json result, gateway::RequestRecord record) {
+  void draw_overlay(size_t index, ScanResult result, gateway::RequestRecord record) {
     ++pending_overlay_count_;
     start_scans();
     run_in_background(
@@ -234,7 +248,7 @@ class InferRun {
           return write_file_durably(overlay_paths_[index], picture);
         },
         [this, index, result = std::move(result)](const Status& status) mutable {
-          result[status.is_ok() ? "overlay" : "error"] =
+          result.fields[status.is_ok() ? "overlay" : "error"] =
               status.is_ok() ? escape_text(overlay_paths_[index].string())
                              : "cannot write the overlay: " + status.get_error().message;
           --pending_overlay_count_;
@@ -242,26 +256,56 @@ class InferRun {
         });
   }
 
-  void finish_scan(size_t index, nlohmann::ordered_json result) {
+  void finish_scan(size_t index, ScanResult result) {
     ++finished_count_;
-    if (result.contains("error") && error_count_++ == 0) {
-      first_error_message_ = result["error"];
+    if (result.fields.contains("error") && error_count_++ == 0) {
+      first_error_message_ = result.fields["error"];
     }
     // An earlier run's overlay of that name may show another patient.
-    if (std::error_code ignored; result.contains("error") && !overlay_paths_.empty()) {
+    if (std::error_code ignored; result.fields.contains("error") && !overlay_paths_.empty()) {
       std::filesystem::remove(overlay_paths_[index], ignored);
     }
     unprinted_results_.emplace(index, std::move(result));
-    progress_.erase_line();
     while (auto next_result = unprinted_results_.extract(printed_count_)) {
-      print_scan_result(next_result.mapped(), options_.hospital.prints_json);
+      print_result(printed_count_, std::move(next_result.mapped()));
       ++printed_count_;
     }
-    if (std::ferror(stdout) != 0) {  // Further results would be lost. main() reports the error.
-      loop_.request_stop();
-      return;
-    }
+    show_progress();
     start_scans();
+  }
+
+  // The time to print a mask depends on its values, so scans wait for it only if the output has fallen far behind.
+  void print_result(size_t index, ScanResult result) {
+    ++printing_count_;
+    run_in_background(
+        printer_, 0, loop_,
+        [this, index, result = std::move(result)] {
+          auto line = result.success ? describe_response(scans_[index].string(), version_->manifest, *result.success,
+                                                         result.latency)
+                                     : nlohmann::ordered_json::object();
+          line.update(result.fields);
+          progress_.erase_line();
+          try {
+            print_scan_result(line, options_.hospital.prints_json);
+          } catch (const std::system_error&) {
+            return false;
+          }
+          return std::ferror(stdout) == 0;
+        },
+        [this](bool is_printed) {
+          --printing_count_;
+          if (is_printed) {
+            start_scans();
+          } else {  // Further results would be lost. main() reports the error.
+            loop_.request_stop();
+          }
+        });
+  }
+
+  void show_progress() {
+    printer_.submit(0, [this, finished_count = finished_count_, error_count = error_count_] {
+      progress_.show_progress(finished_count, error_count);
+    });
   }
 
   const InferOptions& options_;
@@ -279,14 +323,16 @@ class InferRun {
   size_t finished_count_ = 0;
   size_t pending_overlay_count_ = 0;
   size_t success_count_ = 0;
-  size_t printed_count_ = 0;
+  size_t printed_count_ = 0;  // Includes those that `printer_` still has.
+  size_t printing_count_ = 0;
   size_t error_count_ = 0;
   size_t pause_count_ = 0;
   TimePoint pause_check_time_ = loop_.get_time();
   Lifetime lifetime_;
   std::string first_error_message_;
-  std::map<size_t, nlohmann::ordered_json> unprinted_results_;
-  ProgressBar progress_;
+  std::map<size_t, ScanResult> unprinted_results_;
+  ProgressBar progress_;  // Only `printer_` uses it.
+  WorkerPool printer_{1};
   imaging::DecoderPool decoder_processes_;
   WorkerPool decoders_;
   imaging::DecoderPool overlay_decoder_processes_;

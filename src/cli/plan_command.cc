@@ -2,14 +2,18 @@
 #include <cmath>
 #include <optional>
 
+#include "admission/parameters.h"
 #include "cli/command.h"
 #include "cli/performance_model.h"
 #include "cli/planned_model.h"
 #include "cli/scan_output.h"
 #include "config/node_config.h"
 #include "dealer/dealer_client.h"
+#include "gateway/spool/admission.h"
+#include "model/contract.h"
 #include "model/model_file.h"
 #include "server/context.h"
+#include "supply/two_party_source/two_party_source.h"
 
 namespace twinfer::cli {
 namespace {
@@ -29,6 +33,7 @@ struct PlanOptions {
   double transfer_price_per_gb = 0.02;
   double dealer_transfer_price_per_gb = 0;
   double core_price_per_hour = 0.04;
+  double outage_minutes = 15;
   bool prints_json = false;
 };
 
@@ -37,7 +42,7 @@ size_t add_spares(size_t count) { return count + (count + 3) / 4; }
 
 size_t round_up_to_mib(double byte_count) { return static_cast<size_t>(std::ceil(byte_count / (1 << 20))); }
 
-// Follows the server's accounting: the pool gets half of what the model leaves, and two bundles are generated at once.
+// Follows the server's accounting: the pool's bundles get half of what the model leaves, and its triples a quarter.
 double predict_server_memory_bytes(const supply::SuppliedModel& model, const PlanOptions& options) {
   const ScanCost cost(model);
   const config::ServerConfig defaults;
@@ -47,12 +52,16 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const auto mask_bytes = static_cast<double>(model.get_mask_memory_bytes());
   const double bundle_bytes =
       (cost.bundle_bytes[0] + cost.bundle_bytes[1]) / 2.0 + mask_bytes / options.hardware.scans_per_weight_mask;
-  const double pool_bytes = defaults.pool_bundle_count * bundle_bytes;
-  const double running_bytes = running_count * (model.tiled->scan_memory_bytes + bundle_bytes) +
-                               2 * (mask_bytes + model.cost.order_memory_bytes);
+  const double pool_bytes = get_default_pool_bundle_count(cost) * bundle_bytes;
+  const double triple_bytes =
+      config::kTriplesPerPoolBundle * get_default_pool_bundle_count(cost) * model.cost.triple_bytes;
+  const size_t order_count = 3 * supply::get_max_orders_per_role(options.hardware.server_core_count);
+  const double running_bytes = running_count * (model.tiled->scan_memory_bytes + bundle_bytes) + 2 * mask_bytes +
+                               order_count * model.cost.order_memory_bytes;
   const size_t source_bytes = model.generation == nullptr ? 0 : supply::get_generation_memory_bytes({}, {});
-  const double session_bytes = model.served->byte_count + model.served->loaded_bytes + source_bytes + pool_bytes +
-                               std::max(pool_bytes, running_bytes);
+  const double session_bytes = model.served->byte_count + model.served->loaded_bytes + source_bytes +
+                               std::max({2 * pool_bytes, 2 * triple_bytes / admission::kTripleMemoryFraction,
+                                         pool_bytes + triple_bytes + running_bytes});
   return server::get_needed_memory_limit(static_cast<size_t>(session_bytes), 0);
 }
 
@@ -67,13 +76,20 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
   const Hardware& hardware = options.hardware;
   TWINFER_ASSIGN_OR_RETURN(const auto model, create_planned_model(compiled, mode, hardware));
   const ScanCost cost(*model);
-  const double pair_rate = predict_pair_rate(cost, hardware);
+  // The rate per pair grows with the fleet up to a client's subset.
+  size_t subset_size = 1;
+  while (subset_size < admission::kMinSubsetSize &&
+         subset_size * predict_pair_rate(cost, hardware, subset_size) < options.peak_scans_per_s) {
+    ++subset_size;
+  }
+  const double pair_rate = predict_pair_rate(cost, hardware, subset_size);
   if (pair_rate * kMaxPairCount < options.peak_scans_per_s) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no fleet meets --latency-target-s {}: one scan on an idle pair takes {:.2f} s, with {} flights",
                       options.hardware.latency_target_s, predict_idle_latency_s(cost, hardware), cost.flight_count);
   }
-  const auto min_pair_count = static_cast<size_t>(std::ceil(options.peak_scans_per_s / pair_rate));
+  const auto min_pair_count =
+      std::max(subset_size, static_cast<size_t>(std::ceil(options.peak_scans_per_s / pair_rate)));
   const size_t pair_count = options.pair_count.value_or(add_spares(min_pair_count));
   if (pair_count < min_pair_count) {
     return make_error(ErrorCode::kFailedPrecondition, "--pairs is {}, but --peak-rate {} needs at least {}", pair_count,
@@ -116,6 +132,26 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
   return fields;
 }
 
+// For one spool that gets all scans, at the default retention.
+Json plan_gateway(const model::Manifest& manifest, const PlanOptions& options) {
+  constexpr double kRecordBytes = 1200;  // Without the outputs.
+  constexpr double kDeliveryContextBytes = 500;
+  constexpr double kPreviewBytes = 200'000;
+  constexpr double kInputElementBytes = 2;     // At most.
+  constexpr double kOneSenderShare = 7.0 / 8;  // See gateway::is_within_share().
+  const double live_fraction = gateway::kCapacityFractions[size_t(gateway::Priority::kLive)];
+  const double retention_days = to_seconds(gateway::SpoolOptions().retention) / (24 * 3600);
+  const double result_bytes =
+      kRecordBytes + static_cast<double>(sizeof(int32_t) * model::get_output_element_count(manifest.program));
+  const ring::Shape& shape = model::get_input_shape(manifest);
+  const double work_bytes = kInputElementBytes * shape.height * shape.width * shape.channel_count +
+                            kDeliveryContextBytes +
+                            (model::has_thresholds(manifest) || model::has_heat_maps(manifest) ? kPreviewBytes : 0);
+  const double outage_scan_count = 60 * options.outage_minutes * options.peak_scans_per_s;
+  return {{"result_limit_mib", round_up_to_mib(retention_days * options.scans_per_day * result_bytes / live_fraction)},
+          {"spool_limit_mib", round_up_to_mib(outage_scan_count * work_bytes / (live_fraction * kOneSenderShare))}};
+}
+
 // A plan with dealers has every key of one without.
 void print_comparison(const Json& without_dealers, const Json& with_dealers) {
   const auto print_row = [](std::string_view key, std::string_view left, std::string_view right) {
@@ -139,11 +175,15 @@ Status run_plan(const PlanOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(Json with_dealers, plan_fleet(model, protocol::Mode::kDealer, options));
   const Result<Json> result = plan_fleet(model, protocol::Mode::kPair, options);
   const Json without_dealers = result.is_ok() ? *result : Json{{"error", result.get_error().message}};
+  const Json gateway = plan_gateway(model.manifest, options);
   if (options.prints_json) {
+    with_dealers["gateway"] = gateway;
     with_dealers["two_party"] = without_dealers;
     print_fields(with_dealers, true);
   } else {
     print_comparison(without_dealers, with_dealers);
+    fmt::print("\nA gateway that gets all of these scans needs result_limit_mib = {} and spool_limit_mib = {}\n",
+               gateway["result_limit_mib"].dump(), gateway["spool_limit_mib"].dump());
   }
   return {};
 }
@@ -162,6 +202,9 @@ void add_plan_command(CLI::App& parent) {
   command.add_option("--pairs", options->pair_count, "Plan for this many pairs, instead of the minimum and its spares")
       ->check(create_range_validator(1.0, kMaxPairCount).description(""));
   add_number("--scans-per-day", options->scans_per_day, 0, "For the daily traffic")->capture_default_str();
+  add_number("--outage-minutes", options->outage_minutes, 0,
+             "Of the pairs or the PACS at the peak, for a gateway's spool")
+      ->capture_default_str();
   add_number("--price-per-gb", options->transfer_price_per_gb, 0, "Between the regions, in any currency")
       ->capture_default_str();
   add_number("--dealer-price-per-gb", options->dealer_transfer_price_per_gb, 0,

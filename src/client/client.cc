@@ -139,9 +139,6 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
   }
-  if (response.has_witnesses() && witness_listener_) {
-    witness_listener_(channel, response.witnesses());
-  }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
     const wire::ModelAnswer& answer = response.model_answer();
@@ -203,8 +200,8 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
         return;
       }
       pending.last_pair_id = pair.id;
-      const std::string& model_name = pending.request.version->manifest.name;
-      reporter_.count_request(attempt.get_channel(), model_name, resolver_.find_owner(model_name).value_or(""),
+      const model::ModelVersion& version = *pending.request.version;
+      reporter_.count_request(attempt.get_channel(), version, resolver_.find_owner(version.manifest.name).value_or(""),
                               attempt.get_id());
       finish_request(pending, attempt.take_output());
     }
@@ -258,7 +255,7 @@ void Client::update_channels() {
     }
   }
   pool_.set_required_channels(placements_.take_required_channels());
-  pool_.update_channels(requests_.size(), needs_all_pairs_ || resolver_.needs_more_pairs());
+  pool_.update_channels(requests_.size(), resolver_.needs_more_pairs());
 }
 
 void Client::run_periodic_checks() {
@@ -305,7 +302,13 @@ void Client::check_expiry(PendingRequest& pending) {
   const auto& [pair_id, attempt] =
       *std::ranges::max_element(pending.attempts, {}, [](const auto& entry) { return entry.second->is_accepted(); });
   const bool is_accepted = attempt->is_accepted();
-  const Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
+  Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
+  if (is_accepted && loop_.get_time() - pending.submission_time >= timeout) {
+    const admission::PairLoad load =
+        attempt->get_channel().get_state(pending.request.version->id).load.value_or(admission::PairLoad());
+    timeout +=
+        admission::kYieldTargetRatio * std::max(load.target - admission::kDefaultLatencyTarget, Duration::zero());
+  }
   if (loop_.get_time() - pending.submission_time >= timeout) {
     finish_request(pending, make_error(ErrorCode::kDeadlineExceeded, "pair {} did not {} the scan within {} s", pair_id,
                                        is_accepted ? "finish" : "accept", to_seconds(timeout)));

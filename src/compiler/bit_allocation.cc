@@ -5,6 +5,7 @@
 #include <map>
 
 #include "compiler/rewrites.h"
+#include "compiler/spline_fitting.h"
 #include "protocol/cost_model.h"
 
 namespace twinfer::compiler {
@@ -13,14 +14,16 @@ namespace {
 constexpr BitRange kNarrowActivationBits{kMinBits, 20};
 // With the minimum, every shift and shortcut's multiplier has at most 30 bits.
 constexpr BitRange kWideActivationBits{5, 24};
-// A normalization's sum of squares has twice as many bits, and those of its channel count.
-constexpr int kMaxNormalizedBits = 20;
+// A normalization's sum of squares has twice the bits of its input, and those of its number of terms.
+constexpr int kMaxSquareSumBits = 51;
 // Behind saturated gates a tensor has hardly any gradient, but large errors in it would end the saturation.
 constexpr int kMinFactorBits = 8;
 // A spline's table may add as much variance as its rounding, and adds about half as much.
 constexpr double kSplineVarianceFactor = 1.5;
 // Its product of the slope and the fraction makes a spline's bit cost about twice as much as a ReLU's.
 constexpr double kSplineCostFactor = 2;
+// The triple of a square grows with the square of its ring, in which each bit of the input counts twice.
+constexpr double kSquareCostFactor = 10;
 // Five bits leave a thousandth of the weights' variance, and a dealer's gate shifts them out in one flight.
 constexpr int kPreferredResidualBits = 5;
 constexpr int kMaxResidualBits = 8;
@@ -118,14 +121,21 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
       layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
       layer.activation_cost += kSplineCostFactor * costs.activation_bit * node.shape.get_element_count();
       const double input_gain = sensitivity.compute_mean_squared_gradients(index).sum();
-      const double result_gain = sensitivity.compute_spline_errors(index).get_rounding_gain();
+      const double result_gain = sensitivity.splines.at(index).get_errors().rounding_gain;
       layer.activation_gain = kSplineVarianceFactor * (1 + (input_gain > 0 ? result_gain / input_gain : 0));
-      layer.activation_bits = get_spline_bit_range(*node.function, ranges[index][0]);
+      layer.activation_bits = get_spline_bit_range(node, ranges[index][0]);
     } else if (node.kind == NodeKind::kTruncation || node.kind == NodeKind::kInverseDeviation) {
       layer.activation_cost += costs.activation_bit * node.shape.get_element_count();
-      layer.activation_gain = 1;
+      // An attention rounds its weights about as finely as its result.
+      layer.activation_gain = graph.nodes[node.inputs[0]].kind == NodeKind::kAttention ? 2 : 1;
       layer.activation_bits.minimum = kMinFactorBits;
       layers[sources[0]].activation_cost += costs.accumulator_bit * node.shape.get_element_count();
+      if (node.kind == NodeKind::kInverseDeviation) {
+        layers[sources[0]].activation_bits.maximum =
+            (kMaxSquareSumBits - static_cast<int>(std::bit_width(sources.size() - 1))) / 2;
+        layers[sources[0]].activation_cost +=
+            kSquareCostFactor * costs.opened_bit * graph.get_input_shape(node).get_element_count();
+      }
     } else if (node.kind == NodeKind::kProduct) {
       const NodeIndex factor_source = channel_sources[node.inputs[1]][0];
       layers[factor_source].activation_cost += costs.accumulator_bit * node.shape.get_element_count();
@@ -133,8 +143,12 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
         factor->activation_cost += costs.opened_bit * node.shape.get_element_count();
         factor->activation_bits.minimum = std::max(factor->activation_bits.minimum, kMinFactorBits);
       }
+    } else if (node.kind == NodeKind::kAttention) {
+      for (const NodeIndex input : node.inputs) {
+        layers[input].activation_cost += costs.opened_bit * graph.nodes[input].shape.get_element_count();
+      }
     } else if (node.is_activation()) {
-      layer.activation_bits.maximum = node.has_uniform_range ? kMaxNormalizedBits : layer.activation_bits.maximum;
+      layer.activation_bits.maximum = node.max_activation_bits.value_or(layer.activation_bits.maximum);
       layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
       // A stem with a narrow input only truncates, so its gate costs nothing for the bits above its shift.
       layer.activation_cost +=
@@ -153,6 +167,10 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
         layer.incoming.push_back(
             {source, roots[index], gain, estimate_residual_bit_budget(graph, node, max_ring_bits)});
         layers[source].outgoing.push_back(layer.incoming.back());
+      }
+    } else if (node.kind == NodeKind::kThreshold) {
+      for (const NodeIndex source : sources) {
+        layers[source].activation_cost += costs.compared_bit * node.get_position_count();
       }
     } else if (node.kind == NodeKind::kMaxPool) {
       const auto& [rows, columns] = node.window;

@@ -12,6 +12,7 @@
 #include "compiler/model_description.h"
 #include "compiler/onnx_importer.h"
 #include "compiler/rewrites.h"
+#include "compiler/thresholds.h"
 #include "compiler/transposition.h"
 #include "compiler/tuning.h"
 #include "imaging/scan_list.h"
@@ -25,6 +26,8 @@ constexpr size_t kHoldOutPeriod = 4;
 // Leaves most of the tolerance to the program's own rounding, and to scans that calibration does not have.
 constexpr int kRoundingMargin = 3;
 constexpr int kMapRoundingMargin = 2;
+// The tensors of an attention's program with one element per head, query and key.
+constexpr size_t kMinAttentionTensorCount = 5;
 
 // Refuses, before any calibration, what model::validate_program() would refuse after it.
 Status validate_graph_size(const Graph& graph) {
@@ -37,6 +40,10 @@ Status validate_graph_size(const Graph& graph) {
   double operation_count = 0;
   for (const GraphNode& node : graph.nodes) {
     element_count += node.shape.get_element_count();
+    if (node.kind == NodeKind::kAttention) {
+      element_count += kMinAttentionTensorCount * node.group_count * node.get_position_count() *
+                       graph.nodes[node.inputs[1]].get_position_count();
+    }
     operation_count += static_cast<double>(node.shape.get_element_count()) *
                        static_cast<double>(std::max<Eigen::Index>(node.weights.rows(), node.get_tap_count()));
   }
@@ -145,12 +152,12 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
   Graph graph = fold_input(imported, manifest);
   TWINFER_RETURN_IF_ERROR(remove_rounding(graph, manifest, images, options.tolerance));
   std::ranges::for_each(imported.nodes, [](GraphNode& node) { node.is_rounded = false; });
-  graph = rewrite_graph(std::move(graph));
+  graph = replace_with_thresholds(rewrite_graph(std::move(graph)));
   TWINFER_RETURN_IF_ERROR(validate_graph_size(graph));
   TWINFER_RETURN_IF_ERROR(model::validate_input_share(graph.nodes[0].shape));
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
                            tune_model(imported, std::move(graph), std::move(manifest), std::move(images.calibration),
-                                      std::move(images.held_out), options.tolerance));
+                                      std::move(images.held_out), options));
   model::declare_weight_norms(compilation.model.manifest.program, compilation.model.parameters);
   compilation.accuracy.distinct_image_count = images.distinct_count;
   compilation.model.validation.calibration_image_count = images.distinct_count;
@@ -177,7 +184,8 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
     return compile_graph(std::move(imported), std::move(manifest), calibration_directory, options);
   }
   const std::string context = fmt::format("--expected-scores {}", options.expected_scores_path.string());
-  const auto expected = read_expected_scores(options.expected_scores_path, calibration_directory, manifest.labels);
+  const auto expected =
+      read_expected_scores(options.expected_scores_path, calibration_directory, list_checked_labels(manifest));
   if (const Status status = expected.is_ok() ? check_float_scores(imported, options, *expected) : expected.get_error();
       !status.is_ok()) {
     return add_context(status.get_error(), context);

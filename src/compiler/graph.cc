@@ -1,11 +1,37 @@
 #include "compiler/graph.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "model/window.h"
 
 namespace twinfer::compiler {
+namespace {
+
+NodeIndex add_uniform_rescale(Graph& graph, const std::string& name, NodeIndex input) {
+  return graph.add_node({.name = name + "/rescale",
+                         .kind = NodeKind::kRescale,
+                         .inputs = {input},
+                         .shape = graph.nodes[input].shape,
+                         .has_uniform_range = true});
+}
+
+NodeIndex divide_by_deviation(Graph& graph, const std::string& name, NodeIndex input, bool subtracts_mean,
+                              double epsilon) {
+  const ring::Shape shape = graph.nodes[input].shape;
+  if (subtracts_mean) {
+    input = graph.add_node({name + "/center", NodeKind::kCentering, {input}, shape});
+  }
+  return graph.add_product(name, input,
+                           graph.add_node({.name = name + "/inverse_deviation",
+                                           .kind = NodeKind::kInverseDeviation,
+                                           .inputs = {input},
+                                           .shape = {shape.height, shape.width, 1},
+                                           .epsilon = epsilon}));
+}
+
+}  // namespace
 
 NodeIndex Graph::add_affine_map(std::string name, NodeIndex input, Matrix factors, Matrix offsets) {
   return add_node({.name = std::move(name),
@@ -62,21 +88,45 @@ NodeIndex Graph::add_product(std::string name, NodeIndex input, NodeIndex factor
 }
 
 NodeIndex Graph::add_normalization(const std::string& name, NodeIndex input, bool subtracts_mean, double epsilon) {
+  return divide_by_deviation(*this, name, add_uniform_rescale(*this, name, input), subtracts_mean, epsilon);
+}
+
+NodeIndex Graph::add_group_normalization(const std::string& name, NodeIndex input, uint32_t group_count,
+                                         double epsilon) {
   const ring::Shape shape = nodes[input].shape;
-  input = add_node({.name = name + "/rescale",
-                    .kind = NodeKind::kRescale,
-                    .inputs = {input},
-                    .shape = shape,
-                    .has_uniform_range = true});
-  if (subtracts_mean) {
-    input = add_node({name + "/center", NodeKind::kCentering, {input}, shape});
+  GraphNode grouping{.name = name + "/group",
+                     .kind = NodeKind::kGrouping,
+                     .inputs = {add_uniform_rescale(*this, name, input)},
+                     .shape = {1, group_count, static_cast<uint32_t>(shape.get_element_count() / group_count)},
+                     .image_shape = shape};
+  grouping.inputs = {divide_by_deviation(*this, name, add_node(grouping), true, epsilon)};
+  grouping.shape = shape;
+  grouping.is_reversed = true;
+  return add_node(std::move(grouping));
+}
+
+NodeIndex Graph::add_attention(const std::string& name, NodeIndex queries, NodeIndex keys, NodeIndex values,
+                               uint32_t head_count) {
+  // Both matrix products take their triples from the lattice, and so have at most 38 bits.
+  constexpr int kMaxLogitBits = 36;
+  constexpr int kMaxValueBits = 15;
+  const ring::Shape shape = nodes[queries].shape;
+  std::vector<NodeIndex> inputs;
+  for (const NodeIndex operand : {queries, keys}) {
+    inputs.push_back(add_uniform_rescale(*this, name + (inputs.empty() ? "/queries" : "/keys"), operand));
+    nodes.back().max_activation_bits =
+        (kMaxLogitBits - static_cast<int>(std::bit_width(shape.channel_count / head_count - 1))) / 2;
   }
-  return add_product(name, input,
-                     add_node({.name = name + "/inverse_deviation",
-                               .kind = NodeKind::kInverseDeviation,
-                               .inputs = {input},
-                               .shape = {shape.height, shape.width, 1},
-                               .epsilon = epsilon}));
+  inputs.push_back(add_node({.name = name + "/values",
+                             .kind = NodeKind::kRescale,
+                             .inputs = {values},
+                             .shape = nodes[values].shape,
+                             .max_activation_bits = kMaxValueBits}));
+  return add_node({.name = name,
+                   .kind = NodeKind::kAttention,
+                   .inputs = std::move(inputs),
+                   .shape = shape,
+                   .group_count = head_count});
 }
 
 NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inputs) {
@@ -100,8 +150,7 @@ bool Graph::is_affine_map(const GraphNode& node) const {
 }
 
 bool Graph::has_spline_or_product() const {
-  return std::ranges::any_of(
-      nodes, [](const GraphNode& node) { return node.kind == NodeKind::kFunction || node.kind == NodeKind::kProduct; });
+  return has_node(NodeKind::kFunction) || has_node(NodeKind::kProduct) || has_node(NodeKind::kAttention);
 }
 
 std::span<const GraphOutput> Graph::get_score_outputs() const {

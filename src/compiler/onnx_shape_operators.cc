@@ -138,7 +138,7 @@ Result<Value> import_transpose(const OnnxNode& node, Graph& /*graph*/) {
                                  permute_items(compute_strides(input), permutation)));
   }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue tensor, node.get_view(0));
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_axes(tensor));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_channel_parts(tensor));
   return Value(tensor.replace_view(create_view(tensor.node, permute_items(groups, permutation))));
 }
 
@@ -203,6 +203,9 @@ Result<Value> import_concatenation(const OnnxNode& node, Graph& graph) {
     total_size += input[axis];
   }
   dimensions[axis] = total_size;
+  if (node.inputs.size() == 2 && node.is_constant(0) != node.is_constant(1)) {
+    return add_constant_tokens(node, graph, axis);
+  }
   if (!node.is_constant(0)) {
     TWINFER_RETURN_IF_ERROR(count_elements(dimensions));
     const std::optional<TensorValue> stack = stack_tensors(node, graph, axis);
@@ -227,6 +230,23 @@ Result<Value> import_shape(const OnnxNode& node, Graph& /*graph*/) {
   const int64_t start = clamp_index(node.get_integer("start", 0), rank, 0, rank);
   const int64_t end = clamp_index(node.get_integer("end", rank), rank, start, rank);
   return Value(ConstantValue{{end - start}, {input.begin() + start, input.begin() + end}, ElementType::kInteger});
+}
+
+// Exporters compute paddings with it.
+Result<Value> import_remainder(const OnnxNode& node, Graph& /*graph*/) {
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* dividend, node.get_constant(0));
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* divisor, node.get_constant(1));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions,
+                           broadcast_dimensions(dividend->dimensions, divisor->dimensions));
+  TWINFER_RETURN_IF_ERROR(node.check_result_size(dimensions));
+  ConstantValue result = broadcast_constant(*dividend, dimensions);
+  const bool has_sign_of_divisor = node.get_integer("fmod", 0) == 0;
+  std::ranges::transform(result.elements, broadcast_constant(*divisor, dimensions).elements, result.elements.begin(),
+                         [&](double left, double right) {
+                           const double remainder = std::fmod(left, right);
+                           return has_sign_of_divisor && remainder * right < 0 ? remainder + right : remainder;
+                         });
+  return Value(std::move(result));
 }
 
 Result<Value> import_constant(const OnnxNode& node, Graph& /*graph*/) {
@@ -276,6 +296,7 @@ OperatorImporters list_shape_importers() {
       {"Dropout", import_dropout},
       {"Flatten", import_flatten},
       {"Identity", import_identity},
+      {"Mod", import_remainder},
       {"Reshape", import_reshape},
       {"Shape", import_shape},
       {"Squeeze", import_squeeze},

@@ -81,11 +81,14 @@ class SpatialOperation : public FloatOperation {
 // Requires a kind other than kInput.
 const FloatOperation& get_float_operation(NodeKind kind);
 
+const FloatOperation& get_attention_operation();
 const FloatOperation& get_average_pool_operation();
 const FloatOperation& get_centering_operation();
 const FloatOperation& get_concatenation_operation();
 const FloatOperation& get_convolution_operation();
+const FloatOperation& get_flattening_operation();
 const FloatOperation& get_function_operation();
+const FloatOperation& get_grouping_operation();
 const FloatOperation& get_inverse_deviation_operation();
 const FloatOperation& get_max_pool_operation();
 const FloatOperation& get_product_operation();
@@ -93,6 +96,7 @@ const FloatOperation& get_relu_operation();
 const FloatOperation& get_resampling_operation();
 const FloatOperation& get_rescale_operation();
 const FloatOperation& get_sum_operation();
+const FloatOperation& get_threshold_operation();
 const FloatOperation& get_truncation_operation();
 
 inline Matrix create_tensor(const ring::Shape& shape, float value) {
