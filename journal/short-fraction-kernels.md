@@ -20,7 +20,7 @@ convolution by one modulo 2^64, for which the study measured 41 GMAC/s with AVX-
 
 ## Measured
 
-`lattice_benchmark` on Zen 3 (family 25, AVX2), one core each, with other benchmarks on other cores. Ranges of six runs of the final kernels, in ms. Both columns
+`lattice_benchmark` on Zen 3 (family 25, AVX2), one core each, with other benchmarks on other cores. Ranges of six runs, in ms. Both columns
 check panels at their use, so that change's own gain was not measured, nor was the prefetch in `read_samples`.
 
 | | Without short fractions | With |
@@ -46,6 +46,7 @@ Both targets are missed on this CPU.
 - **Spreading the prefetch of a batch of digests over the FFT of `u`** gave 228 to 244 ms against 230 to 243. It is reverted.
 - **Folding the stem** saves bytes, but no measurable time: 228 to 244 ms against 236 to 239.
 - **Wrong guess: AVX2 would gain as much as AVX-512.** By operation counts we expected about 110 ms on Zen 3. With AVX2 on the Intel host, the two multiplication loops take half of a bundle's time.
+- GCC copied and spilled the AVX2 accumulators while they had Highway's types, also with an `asm` barrier. Plain vector types took a bundle from 286 and 301 ms to 267 and 276 on the loaded Intel host. The Zen 3 runs precede that.
 - A first AVX2 profile spent 21% in the checksums: GCC split a 32-byte `memcpy` into two stores, which stalled the load after them.
 
 ## Left

@@ -45,26 +45,28 @@ HWY_INLINE void store_words(Words values, uint64_t* words) { hn::StoreU(values, 
 // One 32-bit multiplication gives both products of a low and a high half. They are combined only at the end.
 template <unsigned kProductBits>
 struct Accumulator {
-  using HalfTag = hn::Repartition<uint32_t, WordTag>;
+  // With Highway's types, GCC keeps two copies of each accumulator and spills some.
+  using Lanes = uint64_t __attribute__((vector_size(32)));
+  using Halves = uint32_t __attribute__((vector_size(32)));
 
   HWY_INLINE void clear_sum() {
-    low_products = hn::Zero(WordTag());
-    cross_products = hn::Zero(HalfTag());
+    low_products = Lanes{};
+    cross_products = Halves{};
   }
   HWY_INLINE void add_product(Words input, Words weights) {
-    const auto input_halves = hn::BitCast(HalfTag(), input);
-    const auto weight_halves = hn::BitCast(HalfTag(), weights);
-    low_products = low_products + hn::MulEven(input_halves, weight_halves);
-    cross_products = cross_products + input_halves * hn::Shuffle2301(weight_halves);
-    // Otherwise GCC copies the accumulators in each iteration.
-    asm("" : "+x"(low_products.raw), "+x"(cross_products.raw));
+    const hn::Repartition<uint32_t, WordTag> tag;
+    const auto input_halves = hn::BitCast(tag, input);
+    const auto weight_halves = hn::BitCast(tag, weights);
+    low_products += reinterpret_cast<Lanes>(hn::MulEven(input_halves, weight_halves).raw);
+    cross_products += reinterpret_cast<Halves>((input_halves * hn::Shuffle2301(weight_halves)).raw);
   }
   HWY_INLINE Words get_sum() const {
-    return low_products + hn::ShiftLeft<32>(hn::BitCast(WordTag(), cross_products + hn::Shuffle2301(cross_products)));
+    const auto pairs = reinterpret_cast<Lanes>(cross_products);
+    return Words{reinterpret_cast<decltype(Words::raw)>(low_products + ((pairs + (pairs >> 32)) << 32))};
   }
 
-  Words low_products;
-  hn::Vec<HalfTag> cross_products;
+  Lanes low_products;
+  Halves cross_products;
 };
 #else
 template <unsigned kProductBits>
@@ -98,7 +100,7 @@ HWY_INLINE void multiply_rows(ring::Range rows, const RowGetter& get_row, const 
       for (size_t index = 0; index < kCount; ++index) {
         accumulators[index].clear_sum();
       }
-#pragma GCC unroll 2
+#pragma GCC unroll kBlockVectorCount
       for (size_t term = 0; term < term_count; ++term) {
         const size_t offset = get_offset(term);
 #pragma GCC unroll 16
