@@ -75,6 +75,20 @@ latency model that is no gain, and it was not built.
 The importer's views may split the channels into digits, such as heads, between a Reshape and the two MatMul nodes. Those and the Softmax become
 one node, whose lowering has its own entry. Position biases, windows and constant queries are refused, so Swin and SigLIP's pooling are.
 
+## The vendors' architectures
+
+The trial's 29 exports have random weights. Ten plain ReLU classifiers were accepted before, and were not run again.
+
+| Exports | Result |
+|---|---|
+| MONAI's U-Net at its size; at 48 to 96 pixels SE-ResNeXt-50, a ResNet-34 U-Net, two ensembles, a flip average and a normalised embedding | Compile |
+| EfficientNet-B0, MobileNetV3, ConvNeXt-T | Compile as fine-tuned models at 224 pixels; the random exports were not tried |
+| JF Healthcare, at 128 pixels | Its logits reach 1e8 on ordinary scans. It compiles with batch statistics from 48 images instead of 4 |
+| EfficientNetV2-S, at 96 pixels | Imports, but is refused after minutes: its logits reach 16,000. With 48 images, the predicted miss rate is still 0.04 |
+| PSPNet | Imports; too large to calibrate on this machine |
+| Swin, SigLIP, RAD-DINO at 518, RetinaNet | Refused within 5 s: windows, constant queries, 1.9e9 tensor elements, and joined anchors |
+| Two views, metadata | A second input, by design |
+
 ## What lost in the design study
 
 | Idea | Result |
