@@ -20,13 +20,23 @@ namespace {
 
 using ring::HWY_NAMESPACE::multiply_add_words;
 
-// The width of the fastest multiplication.
-constexpr unsigned kFastProductBits = HWY_TARGET == HWY_AVX3_DL ? 52 : 64;
 // A register block has this many rows and vectors of output channels.
 constexpr size_t kBlockRowCount = kVectorSize == kLaneCount ? 8 : 4;
 constexpr size_t kBlockVectorCount = kVectorSize == kLaneCount ? 2 : 1;
 // The weights of this many terms stay in the first-level cache.
 constexpr size_t kBlockTermCount = 128;
+
+// Calls `visit` with the width of the fastest multiplication that has `product_bits`.
+template <typename Visitor>
+void visit_multiplier([[maybe_unused]] unsigned product_bits, const Visitor& visit) {
+#if HWY_TARGET == HWY_AVX3_DL
+  if (product_bits <= 52) {
+    visit(std::integral_constant<unsigned, 52>());
+    return;
+  }
+#endif
+  visit(std::integral_constant<unsigned, 64>());
+}
 
 HWY_INLINE Words load_words(const uint64_t* words) { return hn::LoadU(WordTag(), words); }
 HWY_INLINE void store_words(Words values, uint64_t* words) { hn::StoreU(values, WordTag(), words); }
@@ -35,26 +45,28 @@ HWY_INLINE void store_words(Words values, uint64_t* words) { hn::StoreU(values, 
 // One 32-bit multiplication gives both products of a low and a high half. They are combined only at the end.
 template <unsigned kProductBits>
 struct Accumulator {
-  using HalfTag = hn::Repartition<uint32_t, WordTag>;
+  // With Highway's types, GCC keeps two copies of each accumulator and spills some.
+  using Lanes = uint64_t __attribute__((vector_size(32)));
+  using Halves = uint32_t __attribute__((vector_size(32)));
 
   HWY_INLINE void clear_sum() {
-    low_products = hn::Zero(WordTag());
-    cross_products = hn::Zero(HalfTag());
+    low_products = Lanes{};
+    cross_products = Halves{};
   }
   HWY_INLINE void add_product(Words input, Words weights) {
-    const auto input_halves = hn::BitCast(HalfTag(), input);
-    const auto weight_halves = hn::BitCast(HalfTag(), weights);
-    low_products = low_products + hn::MulEven(input_halves, weight_halves);
-    cross_products = cross_products + input_halves * hn::Shuffle2301(weight_halves);
-    // Otherwise GCC copies the accumulators in each iteration.
-    asm("" : "+x"(low_products.raw), "+x"(cross_products.raw));
+    const hn::Repartition<uint32_t, WordTag> tag;
+    const auto input_halves = hn::BitCast(tag, input);
+    const auto weight_halves = hn::BitCast(tag, weights);
+    low_products += reinterpret_cast<Lanes>(hn::MulEven(input_halves, weight_halves).raw);
+    cross_products += reinterpret_cast<Halves>((input_halves * hn::Shuffle2301(weight_halves)).raw);
   }
   HWY_INLINE Words get_sum() const {
-    return low_products + hn::ShiftLeft<32>(hn::BitCast(WordTag(), cross_products + hn::Shuffle2301(cross_products)));
+    const auto pairs = reinterpret_cast<Lanes>(cross_products);
+    return Words{reinterpret_cast<decltype(Words::raw)>(low_products + ((pairs + (pairs >> 32)) << 32))};
   }
 
-  Words low_products;
-  hn::Vec<HalfTag> cross_products;
+  Lanes low_products;
+  Halves cross_products;
 };
 #else
 template <unsigned kProductBits>
@@ -88,7 +100,7 @@ HWY_INLINE void multiply_rows(ring::Range rows, const RowGetter& get_row, const 
       for (size_t index = 0; index < kCount; ++index) {
         accumulators[index].clear_sum();
       }
-#pragma GCC unroll 2
+#pragma GCC unroll kBlockVectorCount
       for (size_t term = 0; term < term_count; ++term) {
         const size_t offset = get_offset(term);
 #pragma GCC unroll 16
@@ -341,14 +353,14 @@ class WinogradKernel {
 }  // namespace
 
 void convolve_words_on_target(const WordProduct& product, std::span<const size_t> input_offsets, uint64_t* sums) {
-  (product.product_bits <= kFastProductBits ? convolve_directly<kFastProductBits>
-                                            : convolve_directly<64>)(product, input_offsets, sums);
+  visit_multiplier(product.product_bits,
+                   [&](auto bits) { convolve_directly<decltype(bits)::value>(product, input_offsets, sums); });
 }
 
 void convolve_dense_window_on_target(const WordProduct& product, const DenseWindow& window, uint64_t* sums) {
   WinogradKernel kernel(product, window);
-  product.product_bits + kWinogradExtraBits <= kFastProductBits ? kernel.add_outputs<kFastProductBits>(sums)
-                                                                : kernel.add_outputs<64>(sums);
+  visit_multiplier(product.product_bits + kWinogradExtraBits,
+                   [&](auto bits) { kernel.add_outputs<decltype(bits)::value>(sums); });
 }
 
 }  // namespace twinfer::lattice::HWY_NAMESPACE
