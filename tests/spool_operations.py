@@ -130,9 +130,10 @@ def list_hold_causes(gateway):
     return sorted(report["cause"] for report in gateway.send_request("/v1/reports/held").json["reports"])
 
 
-def end_restore(gateway):
+def end_restore(gateway, replay_count=0):
     """The reports from before the restore stay held."""
-    assert gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST").json == {"report_count": 0}
+    response = gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST")
+    assert response.json == {"report_count": replay_count}
 
 
 def refuse_all_reports(gateway):

@@ -14,6 +14,7 @@ from harness.postgres import query_database, start_postgres
 from mock_pacs import SUCCESS, create_scan
 from spool_operations import (
     SKIPPED,
+    create_rejection_note,
     deliver_reports,
     end_restore,
     is_ready,
@@ -69,7 +70,7 @@ def test_restored_spool_allows_for_the_deliveries_and_corrections_after_its_back
     assert erasure["requests"][0]["report"]["may_be_in_pacs"]
     last_version = change_scan(twice, PatientID="LAST", PixelData=create_scan(9).PixelData)
     gateway.store_scans([reverted, change_scan(wrong, PatientID="RIGHT"), last_version])
-    end_restore(gateway)
+    end_restore(gateway, 3)
     deliver_reports(gateway)
     assert [report.PatientID for report in gateway.pacs.find_reports(reverted)] == ["REVERTED", "MISTAKE", "REVERTED"]
     first_report, second_report = gateway.pacs.find_reports(wrong)
@@ -105,7 +106,7 @@ def test_documented_steps_keep_a_scan_that_followed_the_repeated_command(gateway
     restore_spool(gateway, backup_directory)
     assert send_scan(gateway, first_scan) == (SKIPPED if command == "erase" else SUCCESS)
     gateway.store_scans([later_scan := create_scan(2, PatientID="PATIENT")])
-    end_restore(gateway)
+    end_restore(gateway, 1)
     deliver_reports(gateway)
     assert list_hold_causes(gateway) == ([] if command == "erase" else ["cancelled_image"])
     assert [len(gateway.pacs.find_reports(scan)) for scan in (first_scan, later_scan)] == [0, 1]
@@ -131,14 +132,33 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     gateway.cluster.restart_node("gateway0")
 
     gateway.pacs.index.receives_sent_images = False  # The sender replays its history only to the gateway.
-    for scans, deferred_count, patient_ids in [(history[:6], 2, ["KEPT"]), (history[6:], 0, ["KEPT", "RIGHT"])]:
+    for scans in (history[:6], history[6:]):
         expected_statuses = [SKIPPED if scan.PatientID == "ERASED" else SUCCESS for scan in scans]
         assert [send_scan(gateway, scan) for scan in scans] == expected_statuses
-        assert deliver_reports(gateway, deferred_count) == patient_ids
+        assert deliver_reports(gateway) == []
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
     assert gateway.send_request("/v1/reports/release?cause=lost_outcome", method="POST").status == 400
+    end_restore(gateway, 4)
+    assert (deliver_reports(gateway), list_hold_causes(gateway)) == (["KEPT", "RIGHT"], ["restored_spool"])
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+@pytest.mark.parametrize("kind", ["lateral", "note"])
+def test_replayed_history_sends_no_report_that_its_correction_withdrew(gateway, kind, is_in_backup):
+    """The PACS confirms the image throughout."""
+    scan = create_scan(PatientID="SAME")
+    correction = create_rejection_note(scan) if kind == "note" else change_scan(scan, ViewPosition="LL")
+    gateway.store_scans([scan] if is_in_backup else [])
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    for instance in (scan, correction):
+        store_scan(gateway, instance)
+    restore_spool(gateway, backup_directory)
+    for instance in (scan, correction):
+        store_scan(gateway, instance)
+        assert deliver_reports(gateway) == []
     end_restore(gateway)
-    assert list_hold_causes(gateway) == ["restored_spool"]
+    assert deliver_reports(gateway) == []
 
 
 @pytest.mark.parametrize("command", [None, "recover", "move", "rename"])

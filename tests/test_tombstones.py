@@ -103,7 +103,7 @@ def test_replay_of_a_cancelled_or_dropped_image_gets_a_report_only_by_a_later_ac
     gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
     restore_spool(gateway, backup_directory)
     gateway.store_scans(scans * 2)
-    end_restore(gateway)
+    end_restore(gateway, 1)
     assert gateway.send_request("/v1/reports/release", method="POST").json["report_count"] == 0
     assert (deliver_reports(gateway), list_hold_causes(gateway)) == (["KEPT"], ["cancelled_image"] * 2)
     gateway.store_scans(scans[:1])

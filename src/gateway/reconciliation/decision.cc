@@ -124,9 +124,10 @@ Decision decide_resend(const SubmissionEvent& submission, const RelatedRecord& r
     decision.actions.push_back({index, ActionKind::kConfirm});
   }
   if (!is_outdated && record.hold_cause && !submission.is_rejected) {
-    decision.actions.push_back(submission.is_cancelled_replay
-                                   ? Action{index, ActionKind::kHold, HoldCause::kCancelledImage}
-                                   : Action{index, ActionKind::kRelease});
+    decision.actions.push_back({index, ActionKind::kRelease});
+    if (submission.replay_cause) {
+      decision.actions.push_back({index, ActionKind::kHold, *submission.replay_cause});
+    }
   }
   return decision;
 }
@@ -166,8 +167,9 @@ Decision decide_event(const SubmissionEvent& submission, Records records) {
       decision.priority = std::min(decision.priority, Priority(record.stored->priority()));
     }
   }
-  if (submission.is_cancelled_replay || submission.is_rejected) {
-    decision.hold_cause = submission.is_cancelled_replay ? HoldCause::kCancelledImage : HoldCause::kPossibleCorrection;
+  decision.hold_cause = submission.replay_cause;
+  if (submission.is_rejected) {
+    decision.hold_cause = std::max(decision.hold_cause, std::optional(HoldCause::kPossibleCorrection));
   }
   return decision;
 }

@@ -63,8 +63,10 @@ struct ImageEvent {
 struct SubmissionEvent : ImageEvent {
   Priority priority = Priority::kLive;
   bool needs_report = false;
-  bool is_rejected = false;          // See is_rejected_by_note().
-  bool is_cancelled_replay = false;  // It arrives during a restore, and an earlier report of it was cancelled.
+  bool is_rejected = false;  // See is_rejected_by_note().
+  // During a restore, a sender may replay an image before its correction: kPossibleReplay, or kCancelledImage if an
+  // earlier report of it was cancelled.
+  std::optional<HoldCause> replay_cause;
   bool may_precede_refusal = false;  // A refused version of the image may be later.
 };
 

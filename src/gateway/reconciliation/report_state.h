@@ -24,7 +24,7 @@ enum class ReportEvent : uint8_t { kEndRequest, kHold, kRelease, kDeliver, kDrop
 
 // The values are stored in the spool. A cause replaces only a lower one.
 enum class HoldCause : int8_t {
-  kPossibleReplay = -1,     // Stored only by release 0.2.1, for an image that arrived during a restore.
+  kPossibleReplay = -1,     // The image has arrived during a restore, so its correction may follow.
   kRestoredSpool = 1,       // The spool may lack a later correction.
   kPossibleCorrection = 2,  // Another version of the image has no report to replace this one, or a note rejects it.
   kLostOutcome = 3,     // A failure report, of a request that may have succeeded in the lost part of a restored spool.

@@ -198,6 +198,14 @@ bool is_rejected_image(Transaction& transaction, const wire::ImageIdentifiers& i
                              [&](const auto& note) { return !note || is_rejected_by_note(*note, image, records); });
 }
 
+std::optional<HoldCause> find_replay_cause(Transaction& transaction, const wire::ImageIdentifiers& image) {
+  if (!transaction.get_state().is_restore_open()) {
+    return std::nullopt;
+  }
+  return transaction.get_tombstones().is_image_cancelled(image) ? HoldCause::kCancelledImage
+                                                                : HoldCause::kPossibleReplay;
+}
+
 bool may_precede_refusal(AdmissionAttempt& attempt, const NewRequest& request) {
   return attempt.order.receipt_number && !request.resend_key.instance_digest.empty() &&
          std::ranges::any_of(list_later_exclusions(attempt.transaction, request.receipt.value().position.clock_us),
@@ -216,8 +224,7 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
                                  request.record.priority,
                                  needs_report,
                                  needs_report && is_rejected_image(transaction, attempt.get_image()),
-                                 needs_report && transaction.get_state().is_restore_open() &&
-                                     transaction.get_tombstones().is_image_cancelled(attempt.get_image()),
+                                 needs_report ? find_replay_cause(transaction, attempt.get_image()) : std::nullopt,
                                  may_precede_refusal(attempt, request)};
   const Decision decision = reconcile_rows(transaction, event, rows, &contents, [&]() -> Status {
     TWINFER_RETURN_IF_ERROR(check_budget(attempt, contents, /*is_result_budget=*/false));

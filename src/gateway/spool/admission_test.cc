@@ -177,7 +177,7 @@ TEST_F(ResendRuleTest, ReleasedReportOfARestoredSpoolNeedsThePacs) {
   ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
   send_version({"C", 3});
   send_correction("B", {.patient = "D", .picture_seed = 4, .study = "B"});
-  EXPECT_EQ(*spool_->get_reports().release_all_holds(), 2);
+  EXPECT_EQ(*spool_->get_reports().release_all_holds(), 4);
   EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("A", "C", "D"));
 }
 

@@ -125,7 +125,8 @@ TEST_F(HeldReportTest, RestoreHoldsEveryReportUntilItIsReleased) {
   add_request({.delivery_context = "later"});
   EXPECT_EQ(*reports.retry_reports(std::nullopt), 0);
   advance_clock(2s);
-  EXPECT_EQ(*reports.release_all_holds(HoldCause::kPossibleReplay), 0);
+  EXPECT_THAT(deliver_reports(), IsEmpty());
+  EXPECT_EQ(*reports.release_all_holds(HoldCause::kPossibleReplay), 1);
   EXPECT_THAT(deliver_reports(), ElementsAre("later"));
   EXPECT_EQ(list_hold_causes(), std::vector(kReportCount, HoldCause::kRestoredSpool));
   EXPECT_EQ(*reports.release_all_holds(), kReportCount);

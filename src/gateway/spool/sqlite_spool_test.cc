@@ -47,6 +47,7 @@ class SqliteSpoolTest : public testing::SpoolFixture {
     EXPECT_EQ(failed->state, RequestState::kFailed);
     EXPECT_THAT(failed->error.message, HasSubstr("the version is retired; the spool may be a restored copy"));
     EXPECT_EQ(spool_->read_request(later.id)->error.message, "the version is retired");
+    EXPECT_EQ(*spool_->get_reports().release_all_holds(HoldCause::kPossibleReplay), 1);
     const std::optional<LeasedReport> report = claim_report();
     EXPECT_EQ(report.value().record.id, later.id);
     EXPECT_FALSE(claim_report());
