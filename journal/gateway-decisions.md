@@ -59,3 +59,6 @@ The study expected 15,200 lines. The result has about 18,000: the query, the rec
 cancellations, erasures, lifts, delayed copies, lost responses, restarts, declared and undeclared restores, and moves. No outdated, dropped or erased
 report may be sent, each current one is sent or held, no confirmed request is lost except by a restore, and the counters return to 0.
 `TWINFER_TEST_HISTORY_COUNT` sets the number.
+
+Of 240 histories on SQLite, seed 239 failed, through a bug of the checker: it expected a report after a correction whose move an erasure had prevented.
+None broke a safety invariant. Without the hold by an `OUTDATED_REPORT` tombstone, seed 8 transmits an outdated report, and the test fails.

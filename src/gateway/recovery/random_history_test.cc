@@ -12,7 +12,8 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr std::array kTableNames = {"spool", "counter_changes", "versions", "requests", "pending", "queues", "inputs", "reports", "documents", "identifiers", "exclusions", "previews"};
+constexpr std::array kTableNames = {"spool",  "counter_changes", "versions",  "requests",    "pending",    "queues",
+                                    "inputs", "reports",         "documents", "identifiers", "exclusions", "previews"};
 
 struct InstanceVersion {
   std::string uid;
@@ -140,7 +141,8 @@ class RandomHistoryTest : public testing::SpoolFixture {
       }
     }
     for (const auto& [id, request] : requests_) {
-      EXPECT_TRUE(!is_erasure || request.version.patient != version.patient || request.is_erased || request.may_be_lost);
+      EXPECT_TRUE(!is_erasure || request.version.patient != version.patient || request.is_erased ||
+                  request.may_be_lost);
     }
     if (is_erasure && !database.get_tombstones().check_image(version.patient, version.uid).is_ok()) {
       erased_keys_.insert(version.get_key());
@@ -164,6 +166,7 @@ class RandomHistoryTest : public testing::SpoolFixture {
 
   // Another gateway accepts the version on SQLite, and its spool then moves.
   void move_version(const InstanceVersion& version) {
+    expected_ids_.erase(version.uid);  // The PACS has `version`, also if an erasure prevents its submission.
     if (!erased_keys_.contains(version.get_key())) {
       const auto source = *Spool::open_spool({.data_directory = directory_ / fmt::format("source{}", ++move_count_)});
       send_version(*source, version);
@@ -311,7 +314,8 @@ class RandomHistoryTest : public testing::SpoolFixture {
     const std::vector<RequestRecord> records = *spool_->list_recent(10000);
     for (const RequestRecord& record : records) {
       SpoolDatabase& database = spool_->get_database();
-      ASSERT_TRUE(erase_requests(database, *find_requests(database, {IdentifierKind::kRequestId, record.id.to_bytes()})).is_ok());
+      ASSERT_TRUE(erase_requests(database, *find_requests(database, {IdentifierKind::kRequestId, record.id.to_bytes()}))
+                      .is_ok());
     }
     const SpoolUsage usage = *spool_->run_maintenance();
     EXPECT_EQ(usage.used_bytes + usage.result_bytes + usage.undelivered_count + usage.held_count, 0);
