@@ -4,6 +4,7 @@ Run as a program with that release's binary as its argument, this file writes da
 """
 
 import contextlib
+import json
 import shutil
 import signal
 import sys
@@ -17,7 +18,8 @@ from harness.dicom_files import create_image_dataset
 from harness.programs import Program
 from mock_pacs import ReportingGateway, start_reporting_gateway
 from spot_model import FINDING_FLAGS, compile_spot_model
-from test_gateway_corrections import run_command
+from spool_operations import deliver_reports
+from test_gateway_corrections import list_reports, run_command
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/pending_inputs"
 SCAN_COUNT = 12
@@ -53,21 +55,33 @@ def restart_with_spool(gateway, *spool_files):
     wait_until(lambda: gateway.send_request("/v2/models/chest/ready").status == 200, 60)
 
 
-def test_pending_requests_of_0_2_0_stay_beside_their_corrections_with_new_uids(run_twinfer, start_cluster, tmp_path):
+def read_logits(gateway, patient_id):
+    (request,) = run_command(gateway, "find", patient_id=patient_id)
+    return gateway.wait_for_result(request["request_id"])["logits_fixed_point"]
+
+
+def test_stored_inputs_are_evaluated_and_only_their_corrections_are_reported(run_twinfer, start_cluster, tmp_path):
     model = Path(shutil.copy(DATA_DIRECTORY / "chest.twm", tmp_path))
+    shutil.copy(DATA_DIRECTORY / "chest.twm.publication", tmp_path)  # Has the version id of the stored requests.
     settings = ["dicom.reports.overlays=false"]
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model) as gateway:
         restart_with_spool(gateway, DATA_DIRECTORY / "spool.sqlite")
-        gateway.store_scans(
+        scans = [create_textured_scan(index) for index in range(20, 40)] + [
             create_textured_scan(index, PatientID=f"RIGHT{index}", StudyTime=f"18{index:02}17", WindowWidth=260)
             for index in range(SCAN_COUNT)
-        )
-        assert gateway.send_request("/v1/reports/release", b"").json == {"report_count": SCAN_COUNT}
-        wait_until(lambda: len(gateway.pacs.stored_reports) >= SCAN_COUNT, 120)
-        assert {report.PatientID[:5] for report in gateway.pacs.stored_reports} == {"RIGHT"}
-        # No server has the stored requests' version. test_former_requests.py shows the deferral of such a report.
+        ]
+        gateway.store_scans(scans)
+        gateway.send_request("/v1/reports/release", b"")
+        assert deliver_reports(gateway, deferred_count=SCAN_COUNT) == sorted(scan.PatientID for scan in scans)
+        reports = list_reports(gateway)
+        assert all("does not have the image" in report["last_error"] for report in reports)
         requests = [run_command(gateway, "find", patient_id=f"P{index}")[0] for index in range(SCAN_COUNT)]
-        assert [request["report"]["status"] for request in requests] == ["waiting"] * SCAN_COUNT
+        assert {report["request_id"] for report in reports} == {request["request_id"] for request in requests}
+
+        gateway.store_scans(create_textured_scan(index, PatientID=f"COPY{index}") for index in range(SCAN_COUNT))
+        stored_logits = [read_logits(gateway, f"P{index}") for index in range(SCAN_COUNT)]
+        assert stored_logits == [read_logits(gateway, f"COPY{index}") for index in range(SCAN_COUNT)]
+        assert len({str(logits) for logits in stored_logits}) > 1
 
 
 def write_data(program, directory):
@@ -82,6 +96,11 @@ def write_data(program, directory):
     DATA_DIRECTORY.mkdir()
     for path in (model, gateway.data_directory / "spool.sqlite"):
         shutil.copy(path, DATA_DIRECTORY)
+    # Format 1 has no CA keys, so the test's cluster publishes under the same version id.
+    publication = json.loads(Path(f"{model}.publication").read_text())
+    publication["sharing_seed"] = publication.pop("sharings")[0]["sharing_seed"]
+    publication["format"] = "twinfer publication 1"
+    (DATA_DIRECTORY / "chest.twm.publication").write_text(json.dumps(publication, indent=2) + "\n")
 
 
 if __name__ == "__main__":
