@@ -17,8 +17,8 @@ from harness.cluster import Cluster, get_server_names
 from harness.dicom_files import create_image_dataset
 from harness.programs import Program
 from mock_pacs import ReportingGateway, start_reporting_gateway
-from spot_model import FINDING_FLAGS, compile_spot_model
 from spool_operations import deliver_reports
+from spot_model import FINDING_FLAGS, compile_spot_model
 from test_gateway_corrections import list_reports, run_command
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/pending_inputs"
@@ -55,6 +55,16 @@ def restart_with_spool(gateway, *spool_files):
     wait_until(lambda: gateway.send_request("/v2/models/chest/ready").status == 200, 60)
 
 
+def publish_stored_version(cluster, model):
+    """Publishes the stored requests' version, with the CA keys that the first publication to `cluster` has recorded."""
+    path = Path(f"{model}.publication")
+    publication = json.loads((DATA_DIRECTORY / path.name).read_text())
+    (sharing,) = json.loads(path.read_text())["sharings"]
+    publication["sharings"][0] |= {key: sharing[key] for key in ("ca_keys", "all_ca_keys")}
+    path.write_text(json.dumps(publication))
+    assert cluster.publish_model(model) == publication["model_version"]
+
+
 def read_logits(gateway, patient_id):
     (request,) = run_command(gateway, "find", patient_id=patient_id)
     return gateway.wait_for_result(request["request_id"])["logits_fixed_point"]
@@ -62,9 +72,9 @@ def read_logits(gateway, patient_id):
 
 def test_stored_inputs_are_evaluated_and_only_their_corrections_are_reported(run_twinfer, start_cluster, tmp_path):
     model = Path(shutil.copy(DATA_DIRECTORY / "chest.twm", tmp_path))
-    shutil.copy(DATA_DIRECTORY / "chest.twm.publication", tmp_path)  # Has the version id of the stored requests.
     settings = ["dicom.reports.overlays=false"]
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model) as gateway:
+        publish_stored_version(gateway.cluster, model)
         restart_with_spool(gateway, DATA_DIRECTORY / "spool.sqlite")
         scans = [create_textured_scan(index) for index in range(20, 40)] + [
             create_textured_scan(index, PatientID=f"RIGHT{index}", StudyTime=f"18{index:02}17", WindowWidth=260)
@@ -94,13 +104,8 @@ def write_data(program, directory):
         )
         gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
     DATA_DIRECTORY.mkdir()
-    for path in (model, gateway.data_directory / "spool.sqlite"):
+    for path in (model, f"{model}.publication", gateway.data_directory / "spool.sqlite"):
         shutil.copy(path, DATA_DIRECTORY)
-    # Format 1 has no CA keys, so the test's cluster publishes under the same version id.
-    publication = json.loads(Path(f"{model}.publication").read_text())
-    publication["sharing_seed"] = publication.pop("sharings")[0]["sharing_seed"]
-    publication["format"] = "twinfer publication 1"
-    (DATA_DIRECTORY / "chest.twm.publication").write_text(json.dumps(publication, indent=2) + "\n")
 
 
 if __name__ == "__main__":

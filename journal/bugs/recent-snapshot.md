@@ -8,7 +8,7 @@ sent withdrawn reports. After a longer outage, every undelivered report waits fo
 **Cause.** A snapshot that is restored after a time has the same bytes, inodes and clock as a crash followed by an outage of
 that length. So no rule over the gateway's own state can treat them differently.
 
-**Fix.** The servers keep an encrypted witness of the gateway's last commit. A running
+**Fix** (since [replaced by tombstones](../gateway-decisions.md)). The servers keep an encrypted witness of the gateway's last commit. A running
 gateway commits every second, so the witness need not follow the corrections: any later commit shows that the spool is old. At a
 start, reports wait until every pair has answered or failed, for at most 5 s. A later answer still holds what has not left.
 

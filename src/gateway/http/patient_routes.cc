@@ -38,11 +38,9 @@ HttpResponse make_matches_response(const RouteContext& context, const SearchResu
   return make_json_response(explain_matches(matches, context.telemetry.get_state().readiness));
 }
 
-// The log entry precedes the change, so that a crash leaves no change without one.
-Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
-                                  const SearchResult& matches,
-                                  const std::function<Result<SearchResult>()>& change_spool) {
-  const AccessLog& access_log = context.service.get_access_log();
+// Precedes the change, so that a crash leaves no change without a log entry.
+void log_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
+                const SearchResult& matches) {
   AccessEvent event = {action, matches.list_request_ids(), "ok", /*is_synced=*/true};
   for (const auto& [id, exclusion] : matches.exclusions) {
     event.exclusion_ids.push_back(id);
@@ -52,10 +50,16 @@ Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest
       std::swap(event.request_ids[index], event.request_ids[event.ended_count++]);
     }
   }
-  access_log.record_event(request.caller, event);
+  context.service.get_access_log().record_event(request.caller, event);
+}
+
+Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
+                                  const SearchResult& matches,
+                                  const std::function<Result<SearchResult>()>& change_spool) {
+  log_change(context, request, action, matches);
   const Result<SearchResult> changed_matches = change_spool();
   if (!changed_matches.is_ok() && is_tombstone_write_error(changed_matches.get_error())) {
-    access_log.record_event(request.caller, {action, matches.list_request_ids(), "failed"});
+    context.service.get_access_log().record_event(request.caller, {action, matches.list_request_ids(), "failed"});
   }
   TWINFER_RETURN_IF_ERROR(changed_matches);
   return make_matches_response(context, *changed_matches);
@@ -81,8 +85,14 @@ Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpReques
 Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches_to_change(context, request, "erase"));
   TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
-  return apply_change(context, request, "erase", matches,
-                      [&] { return erase_and_recheck(context, selector, matches); });
+  return apply_change(context, request, "erase", matches, [&]() -> Result<SearchResult> {
+    SpoolDatabase& database = context.spool.get_database();
+    TWINFER_ASSIGN_OR_RETURN(SearchResult erased, erase_requests(database, matches));
+    TWINFER_RETURN_IF_ERROR(erase_late_copies(database, selector, erased, [&](const SearchResult& copies) {
+      log_change(context, request, "erase", copies);
+    }));
+    return erase_and_recheck(context, selector, std::move(erased));
+  });
 }
 
 Result<HttpResponse> handle_lift(const RouteContext& context, HttpRequest& request) {

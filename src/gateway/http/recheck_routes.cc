@@ -44,7 +44,6 @@ Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optio
 
 Result<SearchResult> erase_and_recheck(const RouteContext& context, const RequestSelector& selector,
                                        SearchResult matches) {
-  TWINFER_ASSIGN_OR_RETURN(matches, erase_requests(context.spool.get_database(), std::move(matches)));
   std::map<RequestId, FoundRequest*> matches_by_id;
   std::vector<RecheckedRequest> requests;
   for (FoundRequest& match : matches.requests) {

@@ -68,8 +68,8 @@ void mark_replay(bool is_duplicate, HttpResponse& response);
 void add_unchecked_range_notice(Json& object);
 // The schema Request of openapi.json.
 Json describe_request(const RequestRecord& record);
-// Erases `matches`, and then rechecks them, so that a slow PACS does not delay the erasure. Adds what
-// the rechecks find, and the other orphaned requests.
+// Follows the erasure of `matches`, so that a slow PACS does not delay it. Adds what the rechecks find, and the other
+// orphaned requests.
 Result<SearchResult> erase_and_recheck(const RouteContext& context, const RequestSelector& selector,
                                        SearchResult matches);
 // The schema RecheckedReports, with the first `max_count` requests above `after_id` that have `mark`.

@@ -382,6 +382,26 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   return matches;
 }
 
+Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selector, SearchResult& erased,
+                         const std::function<void(const SearchResult&)>& observe_matches) {
+  TWINFER_ASSIGN_OR_RETURN(SearchResult copies, find_requests(database, selector));
+  const auto is_accepted = [&](const wire::ImageIdentifiers& image) {
+    return database.get_tombstones().check_image(image.patient_id(), image.sop_instance_uid()).is_ok();
+  };
+  std::erase_if(copies.requests, [&](const FoundRequest& request) {
+    return !request.is_selected || is_accepted(request.stored.origin().identifiers());
+  });
+  std::erase_if(copies.exclusions, [&](const auto& entry) { return is_accepted(entry.second.identifiers()); });
+  if (copies.requests.empty() && copies.exclusions.empty()) {
+    return {};
+  }
+  observe_matches(copies);
+  TWINFER_ASSIGN_OR_RETURN(copies, erase_requests(database, std::move(copies)));
+  std::ranges::move(copies.requests, std::back_inserter(erased.requests));
+  erased.exclusions.merge(copies.exclusions);
+  return {};
+}
+
 Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids) {
   TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, load_matches(database, convert_to_row_ids(ids)));
   std::vector<RequestId> missing_ids(ids.begin(), ids.end());

@@ -60,6 +60,10 @@ Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult match
 // Deletes every row of the requests and exclusions, and refuses the selected ones' images from then on. The outcome of
 // a running request is then discarded.
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches);
+// Follows erase_requests(), which refuses further copies of its images. Erases those that `selector` matches and that
+// were stored after the search, and adds them to `erased`. If there are any, it first calls `observe_matches`.
+Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selector, SearchResult& erased,
+                         const std::function<void(const SearchResult&)>& observe_matches);
 // Those of `ids` that are erased or have expired.
 Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids);
 

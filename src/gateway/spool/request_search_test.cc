@@ -2,6 +2,8 @@
 
 #include "base/file.h"
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/tombstone_store.h"
+#include "gateway/testing/lossy_connection.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -65,6 +67,47 @@ TEST_F(RequestSearchTest, ErasureRemovesRequestsInEveryStateAndRestoresTheCounte
   const SpoolUsage usage = *spool_->run_maintenance();
   EXPECT_THAT((std::array{usage.undelivered_count, usage.held_count}), ElementsAre(0, 0));
   run_in_transaction([](Transaction& transaction) { EXPECT_EQ(transaction.get_state().used_bytes(), 0); });
+}
+
+TEST_F(RequestSearchTest, ErasureIncludesACorrectionThatFollowsItsSearch) {
+  const auto add_image = [&](const std::string& uid, uint64_t input_seed) {
+    NewRequest request = create_request({.identity = {uid, uid}, .input_seed = input_seed});
+    request.origin.mutable_identifiers()->set_patient_id("erased");
+    request.origin.mutable_identifiers()->set_sop_instance_uid(uid);
+    return spool_->get_admission().add_request(request)->record.id;
+  };
+  const RequestId original_id = add_image("1.1", 1);
+  const SearchResult matches = find_patient("erased");
+  const RequestId correction_id = add_image("1.1", 2);
+  const RequestId other_id = add_image("1.2", 3);
+
+  SearchResult erased = *erase_requests(spool_->get_database(), matches);
+  std::vector<RequestId> logged_ids;
+  ASSERT_TRUE(erase_late_copies(spool_->get_database(), {IdentifierKind::kPatientId, "erased"}, erased,
+                                [&](const SearchResult& copies) { logged_ids = copies.list_request_ids(); })
+                  .is_ok());
+  EXPECT_THAT(erased.list_request_ids(), ElementsAre(original_id, correction_id));
+  EXPECT_THAT(logged_ids, ElementsAre(correction_id));
+  EXPECT_THAT(find_patient("erased").list_request_ids(), ElementsAre(other_id));
+}
+
+// An operation that follows the erasure in the same group commit must already refuse the image.
+TEST_F(RequestSearchTest, ErasedImageIsRefusedBeforeTheCommitReturns) {
+  std::atomic<bool> loses_next_response = false;
+  bool is_erasing = false;
+  bool is_refused = false;
+  options_.wrap_connection = [&](std::unique_ptr<storage::SqlConnection> connection) {
+    return std::make_unique<testing::LossyConnection>(std::move(connection), loses_next_response, [&] {
+      is_refused = is_erasing && !spool_->get_database().get_tombstones().check_image("erased", "1.1").is_ok();
+    });
+  };
+  reopen_spool();
+  TombstoneStore& tombstones = spool_->get_database().get_tombstones();
+  const TombstoneBatch batch = {tombstones.create_image_tombstone(wire::Tombstone::ERASED_IMAGE, "erased", "1.1")};
+  is_erasing = true;
+  EXPECT_TRUE(tombstones.add_tombstones(std::span(&batch, 1)).is_ok());
+  EXPECT_TRUE(is_refused);
+  spool_.reset();
 }
 
 TEST_F(RequestSearchTest, CorrectionIsFoundWithTheRequestThatNamedTheWrongPatient) {

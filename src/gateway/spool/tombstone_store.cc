@@ -98,10 +98,11 @@ Status TombstoneStore::add_tombstones(std::span<const TombstoneBatch> batches, c
       }
       apply_batch(transaction, batches[index]);
       store_batch(transaction, batches[index]);
+      merge_tombstones(batches[index]);  // For the later operations of the same group commit.
       return Status();
     });
   }
-  merge_tombstones(tombstones);  // Last, since a transaction would otherwise apply them before `observe_batch`.
+  merge_tombstones(tombstones);  // Not earlier, since a transaction would apply them before `observe_batch`.
   return status.is_ok() ? status : add_context(status.get_error(), "the change takes effect once the spool works");
 }
 

@@ -7,17 +7,22 @@
 namespace twinfer::gateway::testing {
 
 // While `loses_next_response` is set, the next transaction clears it, commits, and returns kUnavailable.
+// `observe_commit` runs between each commit and its response.
 class LossyConnection final : public storage::SqlConnection {
  public:
-  LossyConnection(std::unique_ptr<SqlConnection> connection, std::atomic<bool>& loses_next_response)
-      : connection_(std::move(connection)), loses_next_response_(loses_next_response) {}
+  LossyConnection(
+      std::unique_ptr<SqlConnection> connection, std::atomic<bool>& loses_next_response, Body observe_commit = [] {})
+      : connection_(std::move(connection)),
+        loses_next_response_(loses_next_response),
+        observe_commit_(std::move(observe_commit)) {}
 
   Status run_transaction(const storage::TransactionOptions& options, const Body& body) override {
     TWINFER_RETURN_IF_ERROR(connection_->run_transaction(options, body));
+    observe_commit_();
     return loses_next_response_.exchange(false) ? Error{ErrorCode::kUnavailable, "the response is lost"} : Status();
   }
   std::unique_ptr<SqlConnection> create_sibling() const override {
-    return std::make_unique<LossyConnection>(connection_->create_sibling(), loses_next_response_);
+    return std::make_unique<LossyConnection>(connection_->create_sibling(), loses_next_response_, observe_commit_);
   }
 
   bool is_shared() const override { return connection_->is_shared(); }
@@ -34,6 +39,7 @@ class LossyConnection final : public storage::SqlConnection {
  private:
   const std::unique_ptr<SqlConnection> connection_;
   std::atomic<bool>& loses_next_response_;
+  const Body observe_commit_;
 };
 
 }  // namespace twinfer::gateway::testing
