@@ -172,6 +172,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The simulated load tests had changed their workloads](pinned-workloads.md)
 - [Secrecy review](secrecy-review.md)
 - [Secrecy review of release 0.2.0](release-secrecy-review.md)
+- [Privacy review of short fractions, the OT stream and the new operators](growth-privacy-review.md)
 - [Assumptions about libraries](library-assumptions.md)
 - [The sanitizers' reports in Fontconfig and GLib](font-library-suppressions.md)
 - [A test's load lasts as long as the test](load-in-tests.md)

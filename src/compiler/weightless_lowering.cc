@@ -128,13 +128,16 @@ Result<TensorIndex> lower_truncation(ProgramBuilder& builder, const GraphNode& n
                            builder.add_constant(node, input, int64_t{1} << std::min(shift - 1, 62)));
   TWINFER_RETURN_IF_ERROR(builder.update_bounds());
   const model::Interval hull = model::get_hull(builder.get_bounds(rounded));
-  const int64_t minimum = std::min<int64_t>(hull.minimum >> shift, 0);
+  const int64_t exact_minimum = std::min<int64_t>(hull.minimum >> shift, 0);
+  // The manifest is public, and `exact_minimum` is a function of the weights, so it shows only a bit count.
+  const int64_t minimum = exact_minimum == 0 ? 0 : -static_cast<int64_t>(std::bit_ceil<uint64_t>(-exact_minimum));
   const auto value_count = static_cast<uint64_t>((hull.maximum >> shift) - minimum + 1);
   model::Requantize requantize{.shift = static_cast<uint32_t>(shift),
                                .activation_bits = static_cast<uint32_t>(std::bit_width(value_count)),
                                .minimum = static_cast<int32_t>(minimum),
                                .is_unclamped = true};
-  if (activation_bits && value_count > uint64_t{kMaxUnclampedRangeCount} << *activation_bits) {
+  const int64_t exact_value_count = (hull.maximum >> shift) - exact_minimum + 1;
+  if (activation_bits && exact_value_count > int64_t{kMaxUnclampedRangeCount} << *activation_bits) {
     requantize = {.shift = requantize.shift,
                   .activation_bits = static_cast<uint32_t>(*activation_bits),
                   .minimum = -(1 << (*activation_bits - 1))};

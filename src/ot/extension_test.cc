@@ -66,6 +66,17 @@ TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {
   EXPECT_THAT(get_segment_counts(get_ferret_b12_parameters(), 1), ElementsAre(8));
 }
 
+// The consumed base and the corrections would give the pads again.
+TEST(ExtensionTest, WipesTheConsumedBase) {
+  for (const size_t batch_count : {size_t{1}, kBatchesPerIteration + 1}) {
+    RecordedPads pads(batch_count);
+    const BasePair bases = *run_extension(*run_bootstrap(1, keep_message, kParameters), pads);
+    for (const BlockArray* cots : {&bases.sender.next_cots, &bases.receiver.next_cots}) {
+      EXPECT_EQ(std::ranges::count(*cots, Block{}), kParameters.get_base_size());
+    }
+  }
+}
+
 // Compares every message and pad of consecutive extensions with the reference, which uses nothing twice. Returns
 // the number of redrawn rows.
 size_t expect_reference_values(const Parameters& parameters, std::initializer_list<size_t> batch_counts) {

@@ -22,6 +22,7 @@ endfunction()
 
 include(gates.cmake)
 include(lattice.cmake)
+include(manifest.cmake)
 include(ot.cmake)
 include(products.cmake)
 include(range_bit.cmake)

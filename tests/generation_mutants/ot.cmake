@@ -41,3 +41,4 @@ add_test_mutant(repeated_tree_cots ot EqualsTheReferenceOver ot/extension.cc
                 "get_tree_offset(segment_index)" "get_tree_offset(0)")
 add_test_mutant(repeated_iteration_number ot EqualsTheReferenceOver ot/extension.cc
                 "{index, iteration_number << 8" "{index, iteration_number % 2 << 8")
+add_test_mutant(kept_consumed_base ot WipesTheConsumedBase ot/extension.cc "&iteration == &iterations_.back()" "false")

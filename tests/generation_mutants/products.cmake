@@ -14,6 +14,12 @@ add_test_mutant(one_pad_per_choice protocol SquareReceiverSeesUniformBits protoc
 # An exchange runs once, on OTs that it erases.
 add_test_mutant(repeated_triple_round protocol NoTripleRoundRunsTwice protocol/triples/triple_draft.cc
                 "std::exchange(next_round_indexes_[unit_index], round_index + 1) == round_index" "true")
+add_test_mutant(kept_triple_ots protocol LastTripleRoundErasesTheOts protocol/triples/triple_draft.cc
+                "ot_chunks_.consume_piece(record_.ots.pads, {block, block + 1})" "(void)0")
+add_test_mutant(one_square_ot_block protocol NoMaskRepeatsAcrossUnits protocol/triples/square_triple.cc
+                "get_ot_block(unit_index)" "get_ot_block(0)")
+add_test_mutant(one_scalar_ot_block protocol NoMaskRepeatsAcrossUnits ${scalar_triple}
+                "get_ot_block(ot_index / ring::kBlockElementCount)" "get_ot_block(0)")
 
 # Each factor of each scan has its own mask.
 set(product_triple protocol/steps/product_triple.cc)
@@ -28,3 +34,8 @@ set(matrix_triples supply/two_party_source/matrix_triples.cc)
 add_test_mutant(reused_matrix_secrets supply EachHeadOfEachBundleHasFresh ${matrix_triples} " random_(random.generate_seed())" " random_(Seed{})")
 add_test_mutant(reused_matrix_mask supply EachHeadOfEachBundleHasFresh ${matrix_triples} "prg_(random.generate_seed())" "prg_(Seed{})")
 add_test_mutant(one_mask_for_all_heads supply EachHeadOfEachBundleHasFresh ${matrix_triples} "{static_cast<uint32_t>(head_index), 0}" "{}")
+add_test_mutant(equal_digest_and_key_secrets supply WritersOfOneExchangeDrawDifferentSeeds
+                supply/two_party_source/expanded_random.cc "next_stream_index_++" "0")
+set(fill_right_mask "right_mask_prg_.fill_words({static_cast<uint32_t>(head_index), 0}, first_index, words)")
+add_test_mutant(narrow_matrix_mask supply BothMasksFillTheWidestRing ${matrix_triples} "${fill_right_mask}"
+                "${fill_right_mask}, std::ranges::transform(words, words.begin(), std::bind_front(std::bit_and(), UINT32_MAX))")

@@ -31,5 +31,34 @@ TEST_F(TripleDraftTest, NoTripleRoundRunsTwiceOrOnUncheckedOts) {
   TWINFER_EXPECT_FAILED_CHECK(write_first_unit(), "next_round_indexes_");
 }
 
+TEST_F(TripleDraftTest, LastTripleRoundErasesTheOts) {
+  const auto allocate_chunks = [](const std::vector<size_t>& byte_counts) {
+    std::vector<Buffer> chunks;
+    chunks.reserve(byte_counts.size());
+    for (const size_t byte_count : byte_counts) {
+      std::ranges::fill(chunks.emplace_back(byte_count), 0);
+    }
+    return ChunkStore(kRole0, std::move(chunks));
+  };
+  const PairBundleLayout& layout = *plan_->pair_bundle;
+  ChunkStore chunks = allocate_chunks(layout.chunk_byte_counts[kRole0]);
+  ChunkStore ot_chunks = allocate_chunks(layout.guard_chunk_byte_counts[kRole0]);
+  ring::ChecksumBalance checksum;
+  ASSERT_FALSE(layout.triples.empty());
+  for (const TripleRecord& record : layout.triples) {
+    const std::span<const Buffer> ots = ot_chunks.get_chunks().subspan(
+        record.ots.pads.first_chunk_index,
+        ring::divide_rounding_up(record.ots.pads.block_count, record.ots.pads.blocks_per_chunk));
+    TripleDraft draft(record, kRole0, chunks, ot_chunks, checksum);
+    for (size_t unit_index = 0; unit_index < record.exchange->get_unit_count(); ++unit_index) {
+      EXPECT_TRUE(std::ranges::none_of(ots, &Buffer::empty));
+      std::vector<uint8_t> message(record.exchange->get_message_bytes(kRole0, unit_index));
+      draft.run_round(0, unit_index, {}, message);
+      draft.run_round(1, unit_index, std::vector<uint8_t>(record.exchange->get_message_bytes(kRole1, unit_index)), {});
+    }
+    EXPECT_TRUE(std::ranges::all_of(ots, &Buffer::empty));
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::protocol

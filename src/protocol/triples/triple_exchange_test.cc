@@ -264,5 +264,23 @@ TEST(TripleExchangeTest, AGuessedSeedGivesNoMaskOfAnotherTree) {
   EXPECT_EQ(count_hits(2 << 20), 0);
 }
 
+// A reused block of OTs would repeat masks, which reveals differences of activations.
+TEST(TripleExchangeTest, NoMaskRepeatsAcrossUnitsOrOtBlocks) {
+  constexpr unsigned kRingBits = 56;
+  for (const auto& exchange : {create_square_exchange(6 * ring::kBlockElementCount, kRingBits),
+                               create_scalar_exchange(3 * ring::kBlockElementCount, 2, kRingBits, 4)}) {
+    ASSERT_GE(exchange->get_ot_block_count(), 3);
+    const ExchangeRun run = run_exchange(*exchange, create_random_pads(1), create_random_pads(2));
+    std::set<uint64_t> masks;
+    for (const MemoryStore& store : run.stores) {
+      for (const TriplePart part : {kLeftMask, kRightMask}) {
+        for (size_t index = 0; index < exchange->get_element_count(part); ++index) {
+          ASSERT_TRUE(masks.insert(store.parts[part][index] << (64 - kRingBits)).second) << index;
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::protocol

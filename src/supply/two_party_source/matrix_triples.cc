@@ -5,6 +5,7 @@
 #include "lattice/party.h"
 #include "protocol/tensor_store.h"
 #include "ring/prg.h"
+#include "supply/two_party_source/expanded_random.h"
 
 namespace twinfer::supply {
 
@@ -27,22 +28,6 @@ static_assert(protocol::kMaxMatrixRingBits == lattice::kMaxRingBits);
 
 // Bounds the memory. The others work while one waits for the partner's digests.
 constexpr size_t kMaxRunningExchangeCount = 3;
-
-// Lets a worker draw the secrets of a writer. Not thread-safe, since one task at a time uses it.
-class ExpandedRandom final : public RandomSource {
- public:
-  explicit ExpandedRandom(const Seed& seed) : prg_(seed) {}
-
-  void fill_bytes(MutableBytes output) override {
-    Buffer bytes(ring::divide_rounding_up(output.size(), 64) * 64);
-    prg_.fill_bytes({next_stream_index_++, 0}, 0, bytes);
-    std::copy_n(bytes.begin(), output.size(), output.begin());
-  }
-
- private:
-  ring::Prg prg_;
-  uint32_t next_stream_index_ = 0;
-};
 
 template <ring::RingWord Word>
 class LatticeExchange final : public MatrixTriples::Exchange {

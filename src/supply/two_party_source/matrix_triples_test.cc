@@ -10,6 +10,9 @@
 #include "pipeline/testing/engine_pair.h"
 #include "pipeline/testing/job_runner.h"
 #include "protocol/testing/ideal_bundle.h"
+#include "protocol/testing/view_check.h"
+#include "ring/elementwise.h"
+#include "supply/two_party_source/expanded_random.h"
 #include "supply/two_party_source/guard_bit_job.h"
 #include "supply/two_party_source/triple_jobs.h"
 
@@ -134,6 +137,34 @@ TEST(MatrixTriplesTest, EachHeadOfEachBundleHasFreshSecretsAndMasks) {
           expect_new_prefix(chunks.get_piece(mask, {block, block + 1}));
         }
       }
+    }
+  }
+}
+
+// With one secret, the difference of a digest and a key would be an unblinded function of the right mask.
+TEST(MatrixTriplesTest, WritersOfOneExchangeDrawDifferentSeeds) {
+  ExpandedRandom random(Seed{});
+  EXPECT_NE(random.generate_seed().bytes, random.generate_seed().bytes);
+}
+
+TEST(MatrixTriplesTest, BothMasksFillTheWidestRing) {
+  constexpr unsigned kRingBits = protocol::kMaxMatrixRingBits;
+  MatrixPair pair(build_matrix_chain(97, 67, 1, kRingBits), lattice::kStandardParameters);
+  const protocol::MatrixRecord& matrix = pair.get_plan().pair_bundle->matrices.at(0);
+  ASSERT_EQ(matrix.layout.ring_bits, kRingBits);
+  protocol::ByRole<std::vector<Buffer>> bundle = pair.generate_bundle();
+  for (const protocol::Role role : protocol::kRoles) {
+    protocol::ChunkStore chunks(role, std::move(bundle[role]));
+    for (const protocol::Material& mask : matrix.masks) {
+      ring::WideRingArray words(ring::kBlockElementCount);
+      ring::unpack_bits(chunks.get_piece(mask, {0, 1}), kRingBits, words);
+      // The first 128 elements are no padding.
+      std::vector<protocol::testing::BitRow> rows(kRingBits);
+      for (unsigned bit = 0; bit < kRingBits; ++bit) {
+        std::transform(words.begin(), words.begin() + 128, std::back_inserter(rows[bit]),
+                       [&](uint64_t word) { return (word >> bit & 1) != 0; });
+      }
+      EXPECT_EQ(protocol::testing::compute_binary_rank(rows), kRingBits);
     }
   }
 }
