@@ -62,6 +62,7 @@ That recovers no weight tensor, but it is a fingerprint that lets a server or ho
 **Done:** the bound is rounded down to a power of two, so it shows a bit count, as the widths do. That adds at most one bit to a
 truncation's width, and usually none to a symmetric range, which already needs that bit. Two or three significant bits would show more to save it.
 The roundest value that fits the unchanged width costs nothing, but is exact whenever the range fills that width.
+The compiler's first estimates of flights and bytes for ViT-Ti and ConvNeXt-T are the same with both bounds.
 `TruncationPublishesOnlyBitCountsOfItsBounds` tests it, with the mutant `exact_truncation_minimum`.
 
 ### 3. Five protections have no test
