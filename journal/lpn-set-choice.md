@@ -45,6 +45,10 @@ each way and computes 1.25 times as long as an OT with the smallest table. The s
 tables, since the slower server limits the pair. The measurement is in the command and not in `Server`, so the simulator stays
 deterministic. It reads the threads' CPU clocks, so that other processes on the same cores change only the cache's state.
 
+On a second Zen 3 VM, that measurement gave 29, 24, 16 and 12 ns for the four sets on 4 workers, and 41, 32, 20 and 13 on 14
+(medians of three). Real pad jobs on 14 workers took 49, 25, 19 and 17 ns there. So both a 4-core pair on 1 Gbit/s and a 14-core pair
+on 5 Gbit/s take `ferret_b9` on that machine.
+
 The choice maximises scans per second, and not the bill: 13 MB more each way cost more than the saved CPU time at usual prices.
 `lpn_table_mib` overrides it.
 

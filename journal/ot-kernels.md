@@ -187,6 +187,34 @@ interleaving with AES to be worth a nanosecond.
 - The tables asked for huge pages, but `malloc` did not align them. So up to 2 MiB of each were on small pages, which is half of
   the smallest one.
 
+### What those fixes gained, and the roofline
+
+Nothing that we could measure. A second Zen 3 VM, whose large tables were slower and noisier than the first one's, gave these
+medians (and ranges) of three runs, in ns per OT and server:
+
+| Kernels | 1 thread | 6 servers of 4 |
+|---|---|---|
+| The first kernels, `ferret_b12` | 24.2 (18.9 to 24.6) | |
+| `ferret_b12` | 17.4 (17.2 to 32.2) | 64.8 (62.3 to 65.7) |
+| `ferret_b11` | 15.3 (13.7 to 21.1) | 40.2 (39.0 to 40.3) |
+| `ferret_b10` | 10.4 (10.0 to 24.0) | 18.7 (17.8 to 19.6) |
+| `ferret_b9` | 9.7 (9.5 to 12.2) | 14.5 (13.4 to 14.7) |
+| `ferret_b10` and `ferret_b9` without the alignment | 10.0 (9.9 to 10.6); 9.3 (9.1 to 9.4) | |
+| `ferret_b10` with its taps confined to 256 KiB, which is insecure | 7.2 (7.0 to 7.3) | 10.3 (10.0 to 10.9) |
+| The same with 16 KiB | 6.6 (6.5 to 7.4) | 9.6 (8.9 to 9.8) |
+
+- Before the vector store and the shorter hash, `ferret_b9` took 9.8 and 14.6 on the first VM.
+- Prefetching the pads' destination, and one checksum per cache line, left the pad jobs of `ferret_b10` at 13.7 (13.1 to 13.9)
+  against 13.9 (12.3 to 14.5) on 4 workers, and at 18.8 (18.2 to 18.8) against 18.3 (17.4 to 19.5) on 14. We had expected 4%.
+  Both, and the alignment, can be removed unless another processor shows a gain.
+- An OT needs 2.94 AES blocks: 1 in the trees, 1.5 in the hash and 0.44 in the matrix. At two rounds of two blocks per cycle,
+  that is 7.4 cycles. The AVX2 loops have 54 instructions per OT, or 13.5 cycles at four per cycle, and the AVX-512 loops 28.
+  Assuming 3 GHz, the AES floor is 2.5 ns and the instructions' floor 4.5.
+- So the smallest table is 3.9 times above the AES floor on one thread, and 1.5 times above this arithmetic with a table in L1.
+  That remaining third is the wait for 2.5 lines per OT from L3, and it stays a third on 24 threads. With `ferret_b12` there, it is 85%.
+- Not tried: expanding the next group's trees between the rows, which could hide up to the trees' 1.5 to 2 ns. The AVX-512 kernels
+  and the kernels without VAES were not timed on an idle machine.
+
 ### Paired OTs
 
 Not built. The design study counts a fifth fewer LPN rows for ResNet-18, and estimates 15% less OT time. They need a second

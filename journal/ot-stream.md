@@ -42,3 +42,22 @@ has 16 iterations, which would be half a second. The wait protected nothing:
 
 Those frames exceed the 16 KiB from which the workers prefer a task, to keep the link busy. A later job's segments would then
 have starved an earlier job's verification and the triples. So a pad job declares that it is bound by the cores.
+
+## Measured
+
+`supply_benchmark` runs both servers' pad jobs on one Zen 3 VM (family 25), for 99.6M OTs and a 30 ms round trip. It also allocates
+and wipes both drafts on one thread. Medians (and ranges) of three alternating runs:
+
+| Pad jobs | Workers per server | Bundles/s | Busy ns per OT |
+|---|---|---|---|
+| One at a time, the first kernels, `ferret_b12` | 14 | 2.0 (2.0 to 2.4) | 51 (43 to 55) |
+| Four open, syndromes, `ferret_b12` | 14 | 2.6 (2.3 to 3.0) | 49 (42 to 55) |
+| `ferret_b11` | 14 | 4.6 (4.4 to 4.9) | 25 (24 to 26) |
+| `ferret_b10` | 14 | 5.8 (5.7 to 5.9) | 19 (18 to 19) |
+| `ferret_b9` | 14 | 6.0 (5.8 to 6.1) | 17 (16 to 17) |
+| One at a time, the first kernels, `ferret_b12` | 4 | 0.96 (0.95 to 1.17) | 34 (27 to 34) |
+| Four open, syndromes, `ferret_b10` | 4 | 2.6 (2.6 to 2.7) | 14 (13 to 14) |
+
+The first two rows have equal busy times, because both wait for memory. So their ratio is about the stream's own gain, 1.3, though
+the ranges touch. The smaller tables give the rest. A server of the previous release took `ferret_b11` on this processor, which
+its benchmark cannot run, so the first row is not that release's default. These cores never reach the former limit of 8.2 bundles/s.
