@@ -166,6 +166,7 @@ class RandomHistoryTest : public testing::SpoolFixture {
 
   // Another gateway accepts the version on SQLite, and its spool then moves.
   void move_version(const InstanceVersion& version) {
+    expected_ids_.erase(version.uid);  // The PACS has `version`, also if an erasure prevents its submission.
     if (!erased_keys_.contains(version.get_key())) {
       const auto source = *Spool::open_spool({.data_directory = directory_ / fmt::format("source{}", ++move_count_)});
       send_version(*source, version);
