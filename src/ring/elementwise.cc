@@ -1,7 +1,9 @@
 #include "ring/elementwise.h"
 
+#include <array>
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "base/check.h"
 #include "ring/word.h"
@@ -65,7 +67,10 @@ HWY_INLINE uint64_t sum_values(const std::byte* bytes, size_t value_count) {
   }
   // Moves the high half of each word from bit 32 to bit 0.
   sums = hn::Add(hn::Sub(sums, hn::ShiftLeft<32>(high_sums)), high_sums);
-  uint64_t sum = hn::GetLane(hn::SumOfLanes(tag, sums));
+  // SumOfLanes() adds signed words with AVX-512, whose overflow is undefined.
+  std::array<uint64_t, hn::MaxLanes(tag)> lanes{};
+  hn::StoreU(sums, tag, lanes.data());
+  uint64_t sum = std::accumulate(lanes.begin(), lanes.end(), uint64_t{0});
   for (; index < value_count; ++index) {
     Value value = 0;
     std::memcpy(&value, bytes + index * sizeof(Value), sizeof(Value));
