@@ -62,3 +62,9 @@ report may be sent, each current one is sent or held, no confirmed request is lo
 
 Of 240 histories on SQLite, seed 239 failed, through a bug of the checker: it expected a report after a correction whose move an erasure had prevented.
 None broke a safety invariant. Without the hold by an `OUTDATED_REPORT` tombstone, seed 8 transmits an outdated report, and the test fails.
+
+## The hold during a restore came back
+
+The first version also deleted `possible_replay`, since the PACS confirms each report. A review showed what that misses: a replayed image, followed by its lateral
+correction or a rejection note for the same patient. The PACS confirms the image throughout, so its withdrawn score was stored. The hold is an exact rule, and applies again
+once a restore is declared or the watermark shows lost events. A mere copy of the spool may be complete, and holding there would stop the reports of every moved directory.

@@ -15,6 +15,7 @@ from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
     deliver_reports,
+    end_restore,
     list_hold_causes,
     read_start_error,
     refuse_all_reports,
@@ -305,6 +306,7 @@ def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_pa
     assert store_scan(shared, create_scan(2, PatientID="BEFORE")) == 200
     run_spool_command(moving, "move")
     assert store_scan(shared, create_scan(3, PatientID="AFTER")) == 200
+    end_restore(shared, int(is_backup))  # The backup's senders may replay their history to any gateway.
     assert list_hold_causes(shared) == ["restored_spool"]
     assert deliver_reports(shared) == ["AFTER", "BEFORE"]
     shared.send_request("/v1/reports/release", method="POST")

@@ -132,13 +132,14 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     gateway.cluster.restart_node("gateway0")
 
     gateway.pacs.index.receives_sent_images = False  # The sender replays its history only to the gateway.
-    for scans in (history[:6], history[6:]):
+    is_declared = evidence != "copy"
+    for scans, deferred_count, patient_ids in [(history[:6], 2, ["KEPT"]), (history[6:], 0, ["KEPT", "RIGHT"])]:
         expected_statuses = [SKIPPED if scan.PatientID == "ERASED" else SUCCESS for scan in scans]
         assert [send_scan(gateway, scan) for scan in scans] == expected_statuses
-        assert deliver_reports(gateway) == []
+        assert deliver_reports(gateway, 0 if is_declared else deferred_count) == ([] if is_declared else patient_ids)
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
     assert gateway.send_request("/v1/reports/release?cause=lost_outcome", method="POST").status == 400
-    end_restore(gateway, 4)
+    end_restore(gateway, 4 if is_declared else 0)
     assert (deliver_reports(gateway), list_hold_causes(gateway)) == (["KEPT", "RIGHT"], ["restored_spool"])
 
 

@@ -259,8 +259,9 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
       target.get_database().get_tombstones().merge_with_source(source.get_database().get_tombstones()));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
-    transaction.get_mutable_state().set_is_restore_open(transaction.get_state().is_restore_open() ||
-                                                        state.is_restore_open());
+    wire::SpoolState& target_state = transaction.get_mutable_state();
+    target_state.set_is_restore_open(target_state.is_restore_open() || state.is_restore_open());
+    target_state.set_is_replay_expected(target_state.is_replay_expected() || state.is_replay_expected());
     return Status();
   }));
   TransferSummary summary;

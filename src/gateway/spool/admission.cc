@@ -199,11 +199,11 @@ bool is_rejected_image(Transaction& transaction, const wire::ImageIdentifiers& i
 }
 
 std::optional<HoldCause> find_replay_cause(Transaction& transaction, const wire::ImageIdentifiers& image) {
-  if (!transaction.get_state().is_restore_open()) {
-    return std::nullopt;
+  const wire::SpoolState& state = transaction.get_state();
+  if (state.is_restore_open() && transaction.get_tombstones().is_image_cancelled(image)) {
+    return HoldCause::kCancelledImage;
   }
-  return transaction.get_tombstones().is_image_cancelled(image) ? HoldCause::kCancelledImage
-                                                                : HoldCause::kPossibleReplay;
+  return state.is_replay_expected() ? std::optional(HoldCause::kPossibleReplay) : std::nullopt;
 }
 
 bool may_precede_refusal(AdmissionAttempt& attempt, const NewRequest& request) {

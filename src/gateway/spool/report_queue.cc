@@ -342,6 +342,7 @@ Result<size_t> ReportQueue::release_all_holds(HoldCause max_cause) {
   do {
     TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
       transaction.get_mutable_state().clear_is_restore_open();
+      transaction.get_mutable_state().clear_is_replay_expected();
       ids = list_report_ids(transaction, fmt::format("hold_cause <= {}", int(max_cause)), ids.empty() ? "" : ids.back(),
                             kReleaseBatchSize);
       std::vector<RequestRow> rows = load_rows(transaction, ids);

@@ -135,6 +135,7 @@ void SpoolDatabase::prepare_tables(const Status& creation_permission) {
 Status SpoolDatabase::declare_restored(std::string_view evidence, bool abandons_move) {
   return run_write([&](Transaction& transaction) {
     mark_restored(transaction, evidence);
+    transaction.get_mutable_state().set_is_replay_expected(true);
     if (wire::SpoolState& state = transaction.get_mutable_state(); abandons_move && state.move_id() != 0) {
       state.add_abandoned_move_ids(state.move_id());
       state.clear_move_id();
@@ -490,6 +491,7 @@ bool SpoolDatabase::load_state() {
     mark_restored(transaction_, is_other_spool
                                     ? "this gateway has last used another spool"
                                     : fmt::format("it lacks {} events", watermark.event_count - state.event_count()));
+    state.set_is_replay_expected(true);
     state.set_event_count(is_other_spool ? state.event_count() : watermark.event_count);
   }
   return true;

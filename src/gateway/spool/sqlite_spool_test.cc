@@ -47,7 +47,8 @@ class SqliteSpoolTest : public testing::SpoolFixture {
     EXPECT_EQ(failed->state, RequestState::kFailed);
     EXPECT_THAT(failed->error.message, HasSubstr("the version is retired; the spool may be a restored copy"));
     EXPECT_EQ(spool_->read_request(later.id)->error.message, "the version is retired");
-    EXPECT_EQ(*spool_->get_reports().release_all_holds(HoldCause::kPossibleReplay), 1);
+    const bool has_current_watermark = file_names.size() == 1;  // It shows that the spool has lost events.
+    EXPECT_EQ(*spool_->get_reports().release_all_holds(HoldCause::kPossibleReplay), has_current_watermark ? 1 : 0);
     const std::optional<LeasedReport> report = claim_report();
     EXPECT_EQ(report.value().record.id, later.id);
     EXPECT_FALSE(claim_report());
