@@ -39,6 +39,8 @@ While a PACS keeps an original beside a copy with new UIDs, the original gets it
 - **An issuer that only one side has** makes another resend key, but the same image for the PACS. With other pixels, both reports would have been
   confirmed. `have_equal_query_keys()` makes it a correction.
 - **`max_spool_downtime_s` also starts a canary** for each pair, which no query replaces. The key stays for that alone.
+- **The file must have that tombstone before the confirmation.** The first version copied it within a second, and a reviewer's crash and restore
+  in that interval sent a withdrawn report. Each such correction now rewrites the file.
 - **A move must leave that tombstone too.** Writing the checker of `RandomHistoryTest` showed it.
 
 ## Options
@@ -55,9 +57,9 @@ The study expected 15,200 lines. The result has about 18,000: the query, the rec
 
 ## Tests
 
-`RandomHistoryTest` runs 30 seeded histories of 48 steps on each database: sends, refused corrections, corrections that nobody sends, notes, drops,
+`RandomHistoryTest` runs 70 seeded histories of 48 steps on each database: sends, refused corrections, corrections that nobody sends, notes, drops,
 cancellations, erasures, lifts, delayed copies, lost responses, restarts, declared and undeclared restores, and moves. No outdated, dropped or erased
-report may be sent, each current one is sent or held, no confirmed request is lost except by a restore, and the counters return to 0.
+report may be sent, the current one is the last delivered or held, only a restore repeats one, no confirmed request is lost except by a restore, and the counters return to 0.
 `TWINFER_TEST_HISTORY_COUNT` sets the number.
 
 Of 240 histories on SQLite, seed 239 failed, through a bug of the checker: it expected a report after a correction whose move an erasure had prevented.

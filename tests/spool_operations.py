@@ -81,11 +81,6 @@ def iterate_distinct_interruptions(gateway, name):
             yield
 
 
-def wait_for_tombstone_copy(gateway):
-    """Returns once the gateway's file has the tombstone of an outdated report."""
-    wait_until(lambda: b"\x08\x09\x12\x10" in gateway.tombstone_file.read_bytes())  # Its kind, and the tag of its id.
-
-
 def read_start_error(gateway):
     result = gateway.cluster.run_twinfer("gateway", "--config", gateway.config_file, check=False, timeout_s=30)
     assert result.returncode == 1

@@ -13,7 +13,7 @@ from harness.dicom_peers import parse_content
 from harness.postgres import query_database, start_postgres
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
-from spool_operations import end_restore, wait_for_deferrals, wait_for_tombstone_copy
+from spool_operations import end_restore, wait_for_deferrals
 
 INELIGIBLE, UNREADABLE = 0xB006, 0xC000
 
@@ -185,7 +185,6 @@ def test_restored_spool_holds_a_report_that_a_correction_had_withdrawn(run_twinf
         wait_until(lambda: any(report.PatientID == "CORRECT" for report in gateway.pacs.offered_reports))
         watermark = gateway.data_directory / "spool.watermark"
         wait_until(lambda: int(watermark.read_text().split()[1]) == 8)  # Four acceptances and four outcomes.
-        wait_for_tombstone_copy(gateway)
         gateway.cluster.kill_node("gateway0")
 
         restore_snapshot(includes_watermark=evidence != "watermark")

@@ -22,7 +22,6 @@ from spool_operations import (
     run_until_sync,
     set_database_url,
     store_scan,
-    wait_for_tombstone_copy,
 )
 from test_gateway_resends import change_scan, take_snapshot
 
@@ -281,7 +280,6 @@ def test_other_gateway_delivers_no_withdrawn_report_of_a_moved_snapshot(gateways
     restore_snapshot = take_snapshot(moving)
     moving.cluster.restart_node("gateway0")
     moving.store_scans([change_scan(wrong, PatientID="RIGHT")])
-    wait_for_tombstone_copy(moving)
     moving.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     set_database_url(moving, shared.database_url)

@@ -24,7 +24,6 @@ from spool_operations import (
     send_scan,
     set_database_url,
     store_scan,
-    wait_for_tombstone_copy,
 )
 from test_gateway_resends import change_scan, take_snapshot
 from test_spool_disk import (
@@ -309,7 +308,6 @@ def test_snapshot_from_before_a_command_sends_no_corrected_report(gateway, reque
     restore_snapshot = take_snapshot(gateway)
     gateway.cluster.restart_node("gateway0")
     gateway.store_scans([change_scan(scan, PixelData=create_scan(1).PixelData)])  # The PACS confirms both.
-    wait_for_tombstone_copy(gateway)
     gateway.cluster.kill_node("gateway0")
     if command == "move":
         set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
@@ -342,7 +340,6 @@ def test_snapshot_that_directly_precedes_a_command_sends_no_corrected_report(
     restore_snapshot = take_snapshot(gateway)
     start_after_commands(commands)
     gateway.store_scans([change_scan(scan, PixelData=create_scan(1).PixelData)])  # The PACS confirms both.
-    wait_for_tombstone_copy(gateway)
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     gateway.config_file.write_text(sqlite_text)
@@ -363,7 +360,6 @@ def test_moved_snapshot_of_a_running_gateway_sends_no_corrected_report(gateway, 
     restore_snapshot = take_snapshot(gateway)
     gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
     gateway.store_scans([change_scan(scan, PixelData=create_scan(1).PixelData)])  # The PACS confirms both.
-    wait_for_tombstone_copy(gateway)
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     set_database_url(gateway, replicated_postgres.create_database())

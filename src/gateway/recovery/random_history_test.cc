@@ -33,6 +33,8 @@ class RandomHistoryTest : public testing::SpoolFixture {
     bool may_be_lost = false;  // By a restore.
     bool is_in_backup = false;
     bool is_transmitted = false;
+    bool is_restored = false;  // A restore has replaced its row.
+    bool may_repeat = false;   // It was transmitted before the last restore, and not since.
   };
 
   RandomHistoryTest() {
@@ -207,6 +209,8 @@ class RandomHistoryTest : public testing::SpoolFixture {
     }
     for (auto& [id, request] : requests_) {
       request.may_be_lost |= !request.is_in_backup;
+      request.is_restored = true;
+      request.may_repeat = request.is_transmitted;
     }
     expected_ids_.clear();
   }
@@ -220,7 +224,11 @@ class RandomHistoryTest : public testing::SpoolFixture {
       ConfirmedRequest& request = requests_.at(report.record.id);
       EXPECT_FALSE(request.is_erased || dropped_ids_.contains(report.record.id));
       // A restore may repeat a report, under its UID.
-      EXPECT_TRUE(std::exchange(request.is_transmitted, true) || valid_contexts_[key] == context) << context;
+      EXPECT_TRUE(std::exchange(request.may_repeat, false) ||
+                  (!request.is_transmitted && valid_contexts_[key] == context))
+          << context;
+      request.is_transmitted = true;
+      last_delivered_contexts_[key] = context;
       EXPECT_EQ(report.record.logits_fixed_point, compute_reference(report.record));
       ASSERT_TRUE(spool_->get_reports().mark_delivered(report).is_ok());
     }
@@ -304,8 +312,14 @@ class RandomHistoryTest : public testing::SpoolFixture {
     advance_deliveries();
     const std::vector<HeldReport> held_reports = *spool_->get_reports().list_held_reports(std::nullopt, 10000);
     for (const auto& [uid, id] : expected_ids_) {
-      EXPECT_TRUE(requests_.at(id).is_transmitted || std::ranges::count(held_reports, id, &HeldReport::request_id) == 1)
-          << requests_.at(id).version.format_context();
+      const ConfirmedRequest& request = requests_.at(id);
+      const InstanceVersion& version = last_versions_.at(uid);
+      // A restored spool does not know the reports that followed its backup.
+      const bool is_current =
+          request.is_transmitted && request.version.format_context() == version.format_context() &&
+          (request.is_restored || last_delivered_contexts_[version.get_key()] == version.format_context());
+      EXPECT_TRUE(is_current || std::ranges::count(held_reports, id, &HeldReport::request_id) == 1)
+          << version.format_context();
     }
     for (const auto& [id, request] : requests_) {
       EXPECT_TRUE(spool_->read_request(id).is_ok() ? !request.is_erased : request.is_erased || request.may_be_lost);
@@ -335,12 +349,13 @@ class RandomHistoryTest : public testing::SpoolFixture {
   std::map<std::string, RequestId> expected_ids_;         // Whose report must be sent or held.
   // By InstanceVersion::get_key().
   std::map<std::string, std::string> valid_contexts_;  // Of the only report that may be sent.
+  std::map<std::string, std::string> last_delivered_contexts_;
   std::set<std::string> erased_keys_;
 };
 
 TEST_F(RandomHistoryTest, PacsGetsTheLastVersionAndNothingOutdatedOrErased) {
   const char* count_text = std::getenv("TWINFER_TEST_HISTORY_COUNT");
-  const uint64_t history_count = count_text != nullptr ? std::stoull(count_text) : 30;
+  const uint64_t history_count = count_text != nullptr ? std::stoull(count_text) : 70;
   for (uint64_t seed = 0; seed < history_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     choices_.emplace(seed);

@@ -292,6 +292,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   }
   std::map<std::shared_ptr<const model::ModelVersion>, std::string> missing_versions;
   std::vector<Result<Acceptance>> results;
+  bool has_related_rows = false;
   const auto attempt_admission = [&](Transaction& transaction) -> Status {
     AdmissionAttempt attempt = {transaction, options_, requests.front(), inputs};
     std::vector<ModelPart> parts = list_parts(transaction, requests, identity);
@@ -306,6 +307,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
       Status status = requests.front().model_name.empty()
                           ? requests.front().status
                           : Error{ErrorCode::kInvalidArgument, "the model is not in dicom.models"};
+      has_related_rows |= !rows[index].empty();
       bool is_outdated = false;
       if (parts[index].request_index) {
         const NewRequest& request = requests[index];
@@ -331,6 +333,9 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
     TWINFER_RETURN_IF_ERROR(
         database_.run_concurrent(list_lock_subjects(requests.front(), identity), attempt_admission));
   } while (!missing_versions.empty());
+  if (has_related_rows) {  // A new image corrects nothing, so it does not depend on the file.
+    TWINFER_RETURN_IF_ERROR(database_.get_tombstones().sync_outdated_reports());
+  }
   return results;
 }
 
@@ -350,7 +355,7 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
   note.set_cause(std::string(kRejectionNoteCause));
   note.set_is_temporary(false);
   note.set_message_id(receipt ? receipt->message_id : 0);
-  return database_.run_write([&](Transaction& transaction) {
+  Status status = database_.run_write([&](Transaction& transaction) {
     Status order = check_change_order(transaction, image, "", get_message_order(receipt, transaction.get_clock_us()));
     if (order.is_ok()) {
       store_exclusion(transaction, note);
@@ -362,6 +367,7 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
     reconcile_rows(transaction, RejectionNoteEvent(), rows);
     return order;
   });
+  return status.is_ok() ? database_.get_tombstones().sync_outdated_reports() : status;
 }
 
 Result<std::optional<RequestRecord>> Admission::find_equal_request(const ResendKey& key, Priority priority,

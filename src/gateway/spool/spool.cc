@@ -176,7 +176,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
     return transaction.get_connection().is_replicated();
   });
   database_.update_watermark_file();
-  database_.get_tombstones().update_file();
+  std::ignore = database_.get_tombstones().update_file();
   TWINFER_RETURN_IF_ERROR(is_replicated);
   std::ignore = database_.continue_erasing_stale_copies();  // An erasure repeats it, and reports its error.
   return database_.run_concurrent({}, [&](Transaction& transaction) -> Result<SpoolUsage> {

@@ -106,14 +106,14 @@ Status TombstoneStore::add_tombstones(std::span<const TombstoneBatch> batches, c
   return status.is_ok() ? status : add_context(status.get_error(), "the change takes effect once the spool works");
 }
 
-void TombstoneStore::update_file() {
+Status TombstoneStore::update_file() {
   if (!file_) {
-    return;
+    return {};
   }
   std::unique_lock lock(mutex_);
   const TombstoneBatch tombstones = list_values(unwritten_);
   lock.unlock();
-  const Status status = file_->add_tombstones(tombstones);
+  Status status = file_->add_tombstones(tombstones);
   lock.lock();
   if (!std::exchange(has_file_error_, !status.is_ok()) && !status.is_ok()) {
     spdlog::error("{}; retrying", status.get_error().message);
@@ -123,6 +123,18 @@ void TombstoneStore::update_file() {
       remove_covered_tombstone(unwritten_, tombstone);
     }
   }
+  return status;
+}
+
+Status TombstoneStore::sync_outdated_reports() {
+  std::unique_lock lock(mutex_);
+  const auto position = unwritten_.lower_bound({wire::Tombstone::OUTDATED_REPORT, ""});
+  const bool is_synced = position == unwritten_.end() || position->first.first != wire::Tombstone::OUTDATED_REPORT;
+  lock.unlock();
+  if (!is_synced && !update_file().is_ok()) {
+    return Error{ErrorCode::kUnavailable, "cannot write a correction to tombstone_file; send the instance again"};
+  }
+  return {};
 }
 
 Status TombstoneStore::merge_with_source(TombstoneStore& source) {
@@ -134,7 +146,7 @@ Status TombstoneStore::merge_with_source(TombstoneStore& source) {
   TWINFER_RETURN_IF_ERROR(read_spool());
   source.merge_tombstones(list_tombstones());
   TWINFER_RETURN_IF_ERROR(source.read_spool());
-  source.update_file();
+  std::ignore = source.update_file();
   return {};
 }
 

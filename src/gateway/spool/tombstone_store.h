@@ -28,7 +28,9 @@ class TombstoneStore {
   // Makes the next transaction apply and store those that are new, and update_file() write them. Does not block.
   void merge_tombstones(std::span<const wire::Tombstone> tombstones);
   // Copies to the file what other gateways have added. Logs a failure once.
-  void update_file();
+  Status update_file();
+  // Precedes the confirmation of a correction. kUnavailable unless the file has every OUTDATED_REPORT.
+  Status sync_outdated_reports();
   // Precedes a move of `source`'s rows into this spool. Afterwards each spool has applied the tombstones of both.
   Status merge_with_source(TombstoneStore& source);
 

@@ -50,6 +50,27 @@ TEST_F(TombstoneStoreTest, StartAppliesAStoredTombstoneToARowThatHasReturned) {
   EXPECT_EQ(spool_->read_request(request.record.id).get_error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(TombstoneStoreTest, CorrectionIsConfirmedOnlyOnceTheFileHasItsTombstone) {
+  open_file();
+  const auto send_image = [&](const std::string& uid, uint64_t input_seed) {
+    return spool_->get_admission().add_request(
+        create_request({.delivery_context = "report", .identity = {uid, uid}, .input_seed = input_seed}));
+  };
+  const RequestId original_id = send_image("1.1", 1)->record.id;
+  const std::filesystem::path path = directory_ / "tombstones";
+  std::filesystem::remove(path);
+  std::filesystem::create_directory(path);  // A rename cannot replace it.
+  for (size_t attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(send_image("1.1", 2).get_error().code, ErrorCode::kUnavailable);
+  }
+  EXPECT_TRUE(send_image("1.2", 3).is_ok());
+
+  std::filesystem::remove(path);
+  EXPECT_TRUE(send_image("1.1", 2).is_ok());
+  const TombstoneBatch tombstones = *TombstoneFile(path).load_tombstones();
+  EXPECT_EQ(std::ranges::count(tombstones, original_id.to_bytes(), &wire::Tombstone::id), 1);
+}
+
 TEST_F(TombstoneStoreTest, FileReplacesADamagedDocument) {
   open_file();
   TombstoneStore& tombstones = spool_->get_database().get_tombstones();
