@@ -27,6 +27,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [One OT stream for a session](ot-stream.md)
 - [Checking syndromes instead of every OT](ot-syndrome-check.md)
 - [Vector checksums](checksum-kernels.md)
+- [Kernels for short fractions](short-fraction-kernels.md)
+- [Short fractions](short-fractions.md)
 
 ## Protocol and arithmetic
 
@@ -176,6 +178,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Assumptions about libraries](library-assumptions.md)
 - [The sanitizers' reports in Fontconfig and GLib](font-library-suppressions.md)
 - [A test's load lasts as long as the test](load-in-tests.md)
+- [Review of the changed tests after the gateway's rewrite](growth-test-review.md)
 
 ## Measurements of 0.1.0
 
