@@ -93,7 +93,9 @@ def record_load(binary, start_cluster, directory, database_url=None):
     settings += ['http.administrators=["token-1"]']
     gateway_count = 2 if database_url else 1
     with (
-        start_cluster(gateways=gateway_count, dealers=2, gateway_set=settings) as cluster,
+        start_cluster(
+            gateways=gateway_count, dealers=2, gateway_set=settings, server_set=["memory_limit_mib=3072"]
+        ) as cluster,
         contextlib.ExitStack() as cleanup,
     ):
         run = RecordedCluster(binary, directory, cluster, gateway_count)
