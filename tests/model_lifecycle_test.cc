@@ -573,6 +573,24 @@ TEST_F(ModelLifecycleTest, AnUnreadableCorruptOrUnwrittenRestrictionAdmitsNoExcl
   }
 }
 
+TEST_F(ModelLifecycleTest, AShareIsOfferedAgainAfterATransientReadError) {
+  publish_versions();
+  set_isolated({0}, true);  // It can copy no share.
+  const ModelVersionId version_id = second_[0].version->id;
+  model_store::ShareStore& shares = processes_[0]->store->get_shares();
+  const auto read_first_chunk = [&] {
+    return wait_for_result<Result<Buffer>>([&](auto on_done) { shares.read_chunk(version_id, 0, std::move(on_done)); });
+  };
+  disks_[0]->unreadable_name = version_id.to_hex() + ".share";
+  shares.load_weights(version_id, [](const auto& weights) { EXPECT_FALSE(weights.is_ok()); });
+  loop_.run_for(10s);
+  EXPECT_FALSE(read_first_chunk().is_ok());
+  disks_[0]->unreadable_name.clear();
+  loop_.run_for(10s);
+  EXPECT_FALSE(shares.lacks_version("tiny", version_id));
+  EXPECT_TRUE(read_first_chunk().is_ok());
+}
+
 TEST_F(ModelLifecycleTest, ARollbackIsSentWithoutAQuorumAndIsNotConfirmed) {
   publish_versions();
   set_isolated({3, 5}, true);

@@ -162,6 +162,14 @@ def test_patient_id_that_the_pacs_misreads_gets_its_report(site):
     assert site.wait_for_attempt(scan) == "delivered"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query's key lacks the leading space")
+def test_padded_patient_id_that_the_pacs_cannot_return_gets_its_report(site):
+    scan = create_scan(SpecificCharacterSet=UTF8, PatientID=" Ж4711")
+    site.archive_instance(scan)
+    site.send_to_gateway(scan)
+    assert site.wait_for_attempt(scan) == "delivered"
+
+
 @pytest.mark.parametrize(
     ("image_id", "pacs_id"), [(" 1012", "1012"), ("1013", "  1013"), (" 1014", " 1014"), (" Ж1015", "Ж1015")]
 )

@@ -68,6 +68,17 @@ def test_erased_image_is_refused_until_its_lift_also_after_a_restore(gateway):
     assert send_scan(gateway, scan) == SKIPPED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion keeps the UIDs of its last 33 images")
+def test_all_images_of_a_large_excluded_study_stay_erased(gateway):
+    first_scan = create_scan(PatientID="ERASED", BodyPartExamined="KNEE")
+    scans = [change_scan(first_scan, SOPInstanceUID=f"1.2.3.{number}") for number in range(1, 35)]
+    for scan in scans:
+        send_scan(gateway, scan)
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    send_scan(gateway, scans[0])
+    assert count_matches(gateway, "ERASED") == 0
+
+
 def test_erased_copy_holds_the_report_of_its_correction_and_does_not_withdraw_it(gateway):
     gateway.store_scans([wrong := create_scan(PatientID="WRONG")])
     gateway.run_requests_command("erase", "--patient-id", "WRONG")

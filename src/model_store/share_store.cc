@@ -10,6 +10,9 @@ namespace {
 
 // Well below the timeout of a server that copies a share.
 constexpr Duration kMaxChunkDelay = std::chrono::milliseconds(500);
+// Between the reads of a share file after an I/O failure. The delay doubles, since a failing read may stall the queue.
+constexpr Duration kMinRereadDelay = std::chrono::seconds(1);
+constexpr Duration kMaxRereadDelay = std::chrono::seconds(60);
 
 wire::UploadProgress make_progress(size_t received_byte_count, bool is_stored) {
   wire::UploadProgress progress;
@@ -74,10 +77,37 @@ void ShareStore::delete_version(ModelVersionId version_id) {
 }
 
 void ShareStore::record_file_loss(ModelVersionId version_id, const Error& error) {
-  if (share_byte_counts_.erase(version_id) > 0) {
+  if (const auto entry = share_byte_counts_.extract(version_id)) {
     spdlog::error("cannot load version {} until it is copied or published again: {}", version_id.to_hex(),
                   error.message);
+    if (error.code == ErrorCode::kIoFailure) {
+      schedule_reread(version_id, entry.mapped(), kMinRereadDelay);
+    }
   }
+}
+
+void ShareStore::schedule_reread(ModelVersionId version_id, size_t byte_count, Duration delay) {
+  const auto is_missing = [=, this] {
+    return catalog_.find_version(version_id) != nullptr && !share_byte_counts_.contains(version_id);
+  };
+  const auto handle_read = [=, this](const Result<model::Parameters>& parameters) {
+    if (parameters.is_ok() && is_missing()) {
+      spdlog::info("the share of version {} is readable again", version_id.to_hex());
+      share_byte_counts_[version_id] = byte_count;
+    } else if (!parameters.is_ok() && parameters.get_error().code == ErrorCode::kIoFailure) {
+      schedule_reread(version_id, byte_count, std::min(2 * delay, kMaxRereadDelay));
+    }
+  };
+  const auto read_share = [=, this](auto& /*on_done*/) {
+    if (is_missing()) {
+      queue_.run_on_disk(
+          [version_id, party = party_](ModelDisk& disk) { return read_share_parameters(disk, version_id, party); },
+          handle_read);
+    }
+    return Status();
+  };
+  loop_.post_after(delay, lifetime_.bind_callback(
+                              [=, this] { queue_.enqueue_operation([](const Status& /*status*/) {}, read_share); }));
 }
 
 void ShareStore::verify_stored_share(ModelVersionId version_id) {

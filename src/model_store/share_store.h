@@ -67,6 +67,8 @@ class ShareStore {
   void verify_stored_share(ModelVersionId version_id);
   // Lets an upload or a copy replace the file.
   void record_file_loss(ModelVersionId version_id, const Error& error);
+  // Offers the file again once a read verifies it. Stops if it is corrupt, replaced or deleted.
+  void schedule_reread(ModelVersionId version_id, size_t byte_count, Duration delay);
   void commit_share(LoadedShare share, ProgressCallback on_done);
   // With `is_copy`, a retained version passes.
   Status check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const;

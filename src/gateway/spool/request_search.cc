@@ -235,6 +235,39 @@ void append_request_image(SpoolDatabase& database, wire::Tombstone::Kind kind, c
   database.get_tombstones().append_image_tombstone(kind, image.patient_id(), image.sop_instance_uid(), batch);
 }
 
+// By request of `matches`, the value of Tombstone::cause for its image. An erasure by id may keep another request of
+// the image, such as a correction, which a restore must keep too.
+Result<std::map<RequestId, std::string>> compute_study_digests(SpoolDatabase& database, const SearchResult& matches) {
+  std::map<std::string, std::vector<const FoundRequest*>> requests_by_study;
+  std::set<std::string> erased_ids;
+  for (const FoundRequest& request : matches.requests) {
+    erased_ids.insert(request.id.to_bytes());
+    const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+    if (request.is_selected && !image.study_instance_uid().empty() && !image.sop_instance_uid().empty()) {
+      requests_by_study[image.study_instance_uid()].push_back(&request);
+    }
+  }
+  std::map<RequestId, std::string> digests;
+  for (const auto& entry : requests_by_study) {
+    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+      std::vector<std::string> kept_ids = list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, entry.first);
+      std::erase_if(kept_ids, [&](const std::string& id) { return erased_ids.contains(id); });
+      std::set<std::pair<std::string, std::string>> kept_images;
+      for (const RequestRow& row : load_rows(transaction, kept_ids)) {
+        kept_images.emplace(normalize_identifier(row.get_image().patient_id()), row.get_image().sop_instance_uid());
+      }
+      for (const FoundRequest* request : entry.second) {
+        const wire::ImageIdentifiers& image = request->stored.origin().identifiers();
+        if (!kept_images.contains({normalize_identifier(image.patient_id()), image.sop_instance_uid()})) {
+          digests[request->id] = compute_identifier_digest(transaction, IdentifierKind::kStudyInstanceUid, entry.first);
+        }
+      }
+      return Status();
+    }));
+  }
+  return digests;
+}
+
 TombstoneBatch create_exclusion_erasure(SpoolDatabase& database, const std::string& id,
                                         const wire::Exclusion& exclusion) {
   TombstoneBatch batch = {create_tombstone(wire::Tombstone::ERASED_EXCLUSION, id, exclusion.time_us())};
@@ -370,10 +403,15 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   for (const auto& [id, exclusion] : matches.exclusions) {
     exclusion_batches.push_back(create_exclusion_erasure(database, id, exclusion));
   }
+  // After a failed read, the tombstones must still reach the file.
+  const Result<std::map<RequestId, std::string>> study_digests = compute_study_digests(database, matches);
   const auto add_erasure = [&](const FoundRequest& request, TombstoneBatch& batch) {
     batch.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, request.id.to_bytes()));
     if (request.is_selected) {
       append_request_image(database, wire::Tombstone::ERASED_IMAGE, request, batch);
+    }
+    if (study_digests.is_ok() && study_digests->contains(request.id)) {
+      batch.back().set_cause(study_digests->at(request.id));
     }
   };
   // Oldest first, since a repeated search reaches a superseded request only through its successor.

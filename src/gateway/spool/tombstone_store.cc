@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "gateway/core/image_identifiers.h"
 #include "gateway/spool/document_store.h"
+#include "gateway/spool/request_rows.h"
 #include "gateway/spool/tombstone_effects.h"
 #include "imaging/eligibility.h"
 
@@ -58,6 +59,39 @@ std::string compute_image_digest(const std::string& digest_key, const std::strin
                                         fmt::format("{}:{}:{}", patient_id.size(), patient_id, sop_instance_uid));
 }
 
+bool has_study_digest(const wire::Tombstone& tombstone) {
+  return tombstone.kind() == wire::Tombstone::ERASED_IMAGE && !tombstone.cause().empty();
+}
+
+// A backup may have requests of an erased image that had expired before the erasure, so that no tombstone has their
+// ids. Returns an ERASED_REQUEST for each, unless it was accepted after a lift.
+TombstoneBatch list_implied_erasures(Transaction& transaction, const TombstoneStore& store,
+                                     const std::string& digest_key, std::span<const wire::Tombstone> tombstones) {
+  std::map<std::string, std::map<std::string, uint64_t>> counters_by_study;  // The inner key is the image's digest.
+  for (const wire::Tombstone& tombstone : tombstones) {
+    if (has_study_digest(tombstone)) {
+      counters_by_study[tombstone.cause()][tombstone.id()] = tombstone.counter();
+    }
+  }
+  TombstoneBatch erasures;
+  for (const auto& [study_digest, counters] : counters_by_study) {
+    for (const RequestRow& row : load_rows(
+             transaction, transaction.query_ids("SELECT id FROM identifiers WHERE digest = ?1", {study_digest}))) {
+      const wire::ImageIdentifiers& image = row.get_image();
+      for (const std::string& form : list_stored_forms(image.patient_id())) {
+        const auto position = counters.find(compute_image_digest(digest_key, form, image.sop_instance_uid()));
+        if (row.stored && position != counters.end() &&
+            (uint64_t(row.stored->acceptance_time_us()) < position->second ||
+             !store.check_image(image.patient_id(), image.sop_instance_uid()).is_ok())) {
+          erasures.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, row.id));
+          break;
+        }
+      }
+    }
+  }
+  return erasures;
+}
+
 }  // namespace
 
 Status TombstoneStore::open_file(const std::filesystem::path& path,
@@ -79,7 +113,11 @@ Status TombstoneStore::open_file(const std::filesystem::path& path,
   TWINFER_RETURN_IF_ERROR(file_->add_tombstones(all_tombstones));
   TWINFER_RETURN_IF_ERROR(apply_all_tombstones(all_tombstones));
   merge_tombstones(all_tombstones);
-  return read_spool();
+  std::unique_lock lock(mutex_);
+  const bool may_erase_rows = std::ranges::any_of(list_values(unstored_), has_study_digest);
+  lock.unlock();
+  TWINFER_RETURN_IF_ERROR(read_spool());
+  return may_erase_rows ? database_.erase_stale_copies() : Status();
 }
 
 Status TombstoneStore::add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch) {
@@ -199,6 +237,7 @@ void TombstoneStore::synchronize_spool(Transaction& transaction) {
   lock.unlock();
   for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
     apply_batch(transaction, batch);
+    apply_batch(transaction, list_implied_erasures(transaction, *this, digest_key_, batch));
     store_batch(transaction, batch);
   }
 }

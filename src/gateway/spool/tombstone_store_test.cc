@@ -24,7 +24,75 @@ class TombstoneStoreTest : public testing::SpoolFixture {
     reopen_spool();
     open_file();
   }
+  std::string back_up_spool_file() {
+    spool_.reset();
+    std::string contents = *read_file(directory_ / kSpoolFileName, SIZE_MAX);
+    restore_spool_file(contents);
+    return contents;
+  }
+  // All images have one study.
+  RequestId add_image(const std::string& uid, uint64_t input_seed, const std::string& patient_id = "patient") {
+    database_time_ = database_time_.load() + std::chrono::seconds(1);
+    NewRequest request = create_request({.identity = {uid, uid}, .input_seed = input_seed});
+    request.origin.mutable_identifiers()->set_patient_id(patient_id);
+    request.origin.mutable_identifiers()->set_study_instance_uid("1");
+    request.origin.mutable_identifiers()->set_sop_instance_uid(uid);
+    return spool_->get_admission().add_request(request)->record.id;
+  }
+  // Deletes the request `id` as its expiry does, adds the image `uid`, and erases its patient.
+  void erase_image_after_expiry(RequestId id, const std::string& uid) {
+    run_in_transaction([&](Transaction& transaction) {
+      RequestRow row = load_row(transaction, id.to_bytes()).value();
+      delete_row(transaction, row);
+    });
+    add_image(uid, 1);
+    SearchResult matches = *find_requests(spool_->get_database(), {IdentifierKind::kPatientId, "patient"});
+    ASSERT_TRUE(erase_requests(spool_->get_database(), std::move(matches)).is_ok());
+  }
+  bool has_request(RequestId id) { return spool_->read_request(id).is_ok(); }
 };
+
+TEST_F(TombstoneStoreTest, RestoreOmitsAnExpiredRequestOfAnErasedImageAlsoAfterALift) {
+  const RequestId expired_id = add_image("1.1", 1);
+  const RequestId other_id = add_image("1.2", 2, "other");
+  end_pending_requests();
+  const std::string backup = back_up_spool_file();
+  erase_image_after_expiry(expired_id, "1.1");
+  restore_spool_file(backup);
+  EXPECT_FALSE(has_request(expired_id));
+  EXPECT_TRUE(has_request(other_id));
+
+  ASSERT_TRUE(spool_->get_database().get_tombstones().lift_image("patient", "1.1").is_ok());
+  restore_spool_file(backup);
+  EXPECT_FALSE(has_request(expired_id));
+  const RequestId lifted_id = add_image("1.1", 1);
+  run_in_transaction([](Transaction& transaction) {  // The next start then applies the erasure again.
+    transaction.execute_statement("DELETE FROM documents WHERE kind = ?1", {kTombstoneDocumentKind});
+  });
+  back_up_spool_file();
+  EXPECT_TRUE(has_request(lifted_id));
+}
+
+TEST_F(TombstoneStoreTest, RestoreKeepsTheCorrectionOfARequestThatWasErasedById) {
+  const RequestId original_id = add_image("1.1", 1);
+  const RequestId correction_id = add_image("1.1", 2);
+  const std::string backup = back_up_spool_file();
+  ASSERT_TRUE(erase_requests(spool_->get_database(), find_request(original_id)).is_ok());
+  ASSERT_TRUE(has_request(correction_id));
+  restore_spool_file(backup);
+  EXPECT_FALSE(has_request(original_id));
+  EXPECT_TRUE(has_request(correction_id));
+}
+
+// A known issue: no tombstone names the patient.
+TEST_F(TombstoneStoreTest, DISABLED_RestoreOmitsAnExpiredRequestOfAnErasedPatientsOtherImage) {
+  const RequestId expired_id = add_image("1.1", 1);
+  end_pending_requests();
+  const std::string backup = back_up_spool_file();
+  erase_image_after_expiry(expired_id, "1.2");
+  restore_spool_file(backup);
+  EXPECT_FALSE(has_request(expired_id));
+}
 
 TEST_F(TombstoneStoreTest, RequestThatEndsBetweenSearchAndCancellationKeepsItsOutcomeAfterARestore) {
   const RequestId id = add_request({.delivery_context = "report"}).id;
