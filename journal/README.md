@@ -29,6 +29,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Vector checksums](checksum-kernels.md)
 - [Kernels for short fractions](short-fraction-kernels.md)
 - [Short fractions](short-fractions.md)
+- [Saturated capacity against release 0.2.1](capacity-figures.md)
 
 ## Protocol and arithmetic
 
