@@ -18,3 +18,7 @@ One slow scan gives a pair a penalty, which decays within 20 s. Until then a cli
 
 The router is right, and the test's assumption was wrong. SIGINT now ends the arrivals of `twinfer load`, which still verifies and reports what it has
 submitted. The reload tests end their load that way. A longer fixed load lost: it would slow every run, and only make the failure rarer.
+
+The first version of that had a bug, which only a busy machine showed. The command reset its exit timeout to zero for the verification, and that
+timeout counted from the SIGINT that had ended the arrivals. A verification of over 0.1 s thus ended with status 1 and no message.
+`test_an_interrupted_load_completes_a_slow_verification` blocks the verification on a full pipe.

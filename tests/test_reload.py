@@ -1,6 +1,7 @@
 """Reloading the cluster file and the credentials, under load."""
 
 import contextlib
+import fcntl
 import json
 import os
 import re
@@ -114,6 +115,32 @@ def test_a_pair_drains_and_returns_without_a_failure(cluster, run_load, run_twin
         edit_file(cluster.file, "draining = true", "draining = false")
         cluster.run_command("reload")
         wait_for_increase(cluster, "pair1-party0", SUCCEEDED)
+
+
+def test_an_interrupted_load_completes_a_slow_verification(twinfer_binary, cluster, model, tmp_path):
+    command = [twinfer_binary, "load", "--cluster", cluster.file, "--scans", write_scans(tmp_path / "scans", 4)]
+    command += ["--verify", model, "--model", "linear", "--rate", "30", "--duration-s", "900", "--json"]
+    read_descriptor, write_descriptor = os.pipe()
+    pipe_size = fcntl.fcntl(write_descriptor, fcntl.F_SETPIPE_SZ, 1)
+    with (
+        open(read_descriptor) as errors,
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=write_descriptor, text=True) as process,
+    ):
+        try:
+            assert "submitting" in errors.readline()
+            wait_for_increase(cluster, "pair0-party0", SUCCEEDED)
+            # The pipe has space only for the next message, so the verification blocks on its own.
+            next_message = "waiting for the submitted requests; another SIGINT ends the command\n"
+            os.write(write_descriptor, b" " * (pipe_size - len(next_message)))
+        finally:
+            os.close(write_descriptor)
+            process.send_signal(signal.SIGINT)
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(2)
+        assert "verifying" in errors.read()
+        summary = json.load(process.stdout)
+    assert process.returncode == 0
+    assert summary["succeeded_count"] == summary["submitted_count"] >= 5
 
 
 def test_a_running_client_uses_a_pair_that_a_reload_adds(cluster, run_load):

@@ -75,8 +75,10 @@ Result<Measurement> measure_requests(const LoadOptions& options, config::Cluster
   TWINFER_RETURN_IF_ERROR(run.connect_clients(credentials));
   fmt::print(stderr, "submitting {} requests\n", request_count);
   Measurement measurement{to_seconds(std::chrono::system_clock::now().time_since_epoch()), options.duration_s};
+  bool is_interrupted = false;
   signals.start_delivery(runtime.get_loop(), [&](int signal) {
     if (signal == SIGINT) {
+      is_interrupted = true;
       fmt::print(stderr, "waiting for the submitted requests; another SIGINT ends the command\n");
       measurement.duration_s = std::min(measurement.duration_s, run.get_elapsed_s());
       run.stop_arrivals();
@@ -87,7 +89,9 @@ Result<Measurement> measure_requests(const LoadOptions& options, config::Cluster
   });
   measurement.records = run.run_requests();
   signals.stop_delivery();
-  signals.set_exit_timeout(Duration::zero());
+  if (!is_interrupted) {
+    signals.set_exit_timeout(Duration::zero());  // The arrivals have ended, so the first SIGINT ends the command.
+  }
   fmt::print(stderr, "verifying the results against the reference\n");
   verify_results(measurement.records);
   return measurement;
