@@ -35,6 +35,27 @@ def test_publish_roll_back_and_retire(run_twinfer, start_cluster, write_model):
         assert publish_model(path, "--new-version") not in (first, second)
 
 
+def test_publication_and_activation_report_other_labels(run_twinfer, start_cluster, tmp_path):
+    first, retrained, renamed = (
+        compile_linear_model(run_twinfer, tmp_path, "linear", seed=seed, logit_count=count)
+        for seed, count in enumerate((3, 3, 4))
+    )
+    with start_cluster(round_trip_ms=0) as cluster:
+
+        def run_command(*arguments):
+            result = run_twinfer("model", *arguments, "--cluster", cluster.file, "--json")
+            return json.loads(result.stdout)["model_version"], "the labels or their order differ" in result.stderr
+
+        first_version, has_warning = run_command("publish", first, "--activate")
+        assert not has_warning
+        assert not run_command("publish", retrained)[1]
+        renamed_version, has_warning = run_command("publish", renamed)
+        assert has_warning
+        assert run_command("activate", renamed_version, "--force")[1]
+        assert not run_command("activate", renamed_version, "--force")[1]
+        assert run_command("activate", first_version, "--force")[1]
+
+
 def test_lost_and_corrupt_shares_are_copied_from_the_other_pair(run_twinfer, start_cluster, tmp_path):
     model = compile_linear_model(run_twinfer, tmp_path, "linear")
     scans = write_scans(tmp_path / "scans", 4)

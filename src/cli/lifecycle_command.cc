@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/field_output.h"
 #include "cli/vendor_runtime.h"
+#include "model/label_digest.h"
 #include "model/model_file.h"
 #include "model/publication.h"
 
@@ -55,6 +56,20 @@ void print_outcome(const VendorOptions& options, const std::string& name, ModelV
                {{"name", name}, {"model_version", version_id.to_hex()}, {"state", state}}, report);
 }
 
+// Hospitals' software reads the scores by their labels.
+void warn_of_other_labels(const client::ModelListing& listing, const std::string& name,
+                          const std::string& label_digest) {
+  for (const auto& [version_id, status] : listing.versions) {
+    if (status.is_active && status.model_name == name && !status.label_digest.empty() && !label_digest.empty() &&
+        status.label_digest != label_digest) {
+      fmt::print(stderr,
+                 "warning: the labels or their order differ from those of {} version {}, so hospitals' software "
+                 "that reads them may need a change\n",
+                 name, version_id.to_hex());
+    }
+  }
+}
+
 // The lock on the model file serializes concurrent updates of its publication record.
 Result<std::array<model::ModelShare, 2>> prepare_shares(const PublishOptions& options,
                                                         const model::CompiledModel& model,
@@ -72,6 +87,7 @@ Status run_publish(const PublishOptions& options) {
   TWINFER_RETURN_IF_ERROR(runtime->check_owner(listing, model.manifest.name));
   TWINFER_ASSIGN_OR_RETURN(const auto shares, prepare_shares(options, model, runtime->describe_target(listing)));
   const ModelVersionId version_id = shares[0].version->id;
+  warn_of_other_labels(listing, model.manifest.name, model::compute_label_digest(model.manifest));
   TWINFER_ASSIGN_OR_RETURN(auto report, runtime->publish_version(shares));
   if (options.activates) {
     client::Baseline baseline = std::move(listing.baseline);
@@ -144,8 +160,11 @@ Status run_change(const ChangeOptions& options) {
                "{} servers retain the share for accepted requests; repeat the command with --force to delete it\n",
                report.retaining_server_count);
   }
-  print_outcome(options, listing.versions.at(version_id).model_name, version_id, retires ? "retired" : "active",
-                report);
+  const client::VersionStatus& status = listing.versions.at(version_id);
+  if (!retires) {
+    warn_of_other_labels(listing, status.model_name, status.label_digest);
+  }
+  print_outcome(options, status.model_name, version_id, retires ? "retired" : "active", report);
   return {};
 }
 

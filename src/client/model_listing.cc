@@ -85,6 +85,7 @@ ModelListing merge_inventories(const std::vector<ServerInventory>& inventories, 
         VersionStatus& status = listing.versions[*version_id];
         status.model_name = version.model_name();
         status.needs_compilation |= version.needs_compilation();
+        status.label_digest = std::max(status.label_digest, version.label_digest());
         ++status.server_counts[inventories[index].party_index];
         if (!version.is_retired() && !pair_versions.emplace(index / 2, *version_id).second) {
           status.ready_pair_ids.push_back(inventories[index].pair_id);

@@ -24,6 +24,7 @@ struct VersionStatus {
   bool is_active = false;
   bool is_retired = false;
   bool needs_compilation = false;
+  std::string label_digest;               // Empty if no server reports it.
   std::array<size_t, 2> server_counts{};  // The servers that hold a share, by party.
   std::vector<uint32_t> ready_pair_ids;   // The pairs that hold both shares, unless the version is retired.
 };

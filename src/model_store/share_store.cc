@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "model/label_digest.h"
 #include "model/model_file.h"
 #include "model/result_policy.h"
 
@@ -387,6 +388,9 @@ void ShareStore::list_versions(wire::ModelInventory& inventory, bool is_for_vend
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
     version.set_needs_compilation(!model::describe_compilation_advice(model->version->manifest).empty());
+    if (is_for_vendor) {
+      version.set_label_digest(model::compute_label_digest(model->version->manifest));
+    }
     // The vendor may still activate a version whose retirement is unverifiable.
     version.set_is_retired(
         is_for_vendor ? catalog_.find_retirement(*model->version) != nullptr
