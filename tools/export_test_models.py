@@ -37,6 +37,8 @@ FINE_TUNED_NAMES = {
     "convnext_tiny": "timm/convnext_tiny.fb_in1k",
     "vit_tiny": "timm/vit_tiny_patch16_224.augreg_in21k_ft_in1k",
     "vit_small": "timm/vit_small_patch16_224.augreg_in21k_ft_in1k",
+    "vit_base": "timm/vit_base_patch16_224.augreg_in21k_ft_in1k",
+    "swin_tiny": "timm/swin_tiny_patch4_window7_224.ms_in1k",
 }
 UNET_NAME = "unet"
 # VGG-11 and SqueezeNet have no batch normalisation and diverge at the others' rate.
@@ -47,6 +49,8 @@ PEAK_LEARNING_RATES = {
     "convnext_tiny": 5e-5,
     "vit_tiny": 1e-4,
     "vit_small": 5e-5,
+    "vit_base": 3e-5,
+    "swin_tiny": 5e-5,
     UNET_NAME: 1e-3,
     "resnet34": 1e-3,
     "densenet121": 1e-3,

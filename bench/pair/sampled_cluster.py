@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.json_lines import Json
 from harness.processes import read_cpu_time_s, read_peak_resident_bytes
 from harness.programs import Program
 
@@ -87,10 +88,15 @@ class SampledCluster(Cluster):
     def classify_scan(self, scan: Path) -> float:
         """Returns the latency in seconds, after comparing the logits with the reference."""
         result = self.program.run_json_command("infer", scan, "--cluster", self.file, "--model", self.model_name)
+        self.compare_with_reference(scan, result)
+        return float(result["latency_s"])
+
+    def compare_with_reference(self, scan: Path, result: Json) -> None:
         expected = self.program.run_json_command("reference", self.model, scan)
         if result["logits_fixed_point"] != expected["logits_fixed_point"]:
             raise RuntimeError(f"the logits of {scan} differ from the reference")
-        return float(result["latency_s"])
+        if result.get("masks_fixed_point") != expected.get("masks_fixed_point"):
+            raise RuntimeError(f"the masks of {scan} differ from the reference")
 
 
 @contextmanager
