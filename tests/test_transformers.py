@@ -48,6 +48,10 @@ class TransformerBuilder(GraphBuilder):
     def add_softmax(self, logits):
         return self.add_node("Softmax", self.add_node("Div", logits, self.add_constant(2)))
 
+    def add_biased_softmax(self, logits):
+        bias = self.add_constant(self.generator.normal(0, 2, (HEAD_COUNT, TOKEN_COUNT, TOKEN_COUNT)))
+        return self.add_softmax(self.add_node("Add", bias, logits))
+
     def save_transformer(self, path, form="packed", add_softmax=add_softmax):
         stream = self.add_tokens(is_class_token_first=form != "interleaved")
         queries, keys, values = self.add_heads(self.add_layer_normalization(stream), form)
@@ -59,19 +63,99 @@ class TransformerBuilder(GraphBuilder):
         return self.save_model(path, self.add_linear(self.add_node("Gather", stream, self.add_integers(0), axis=1), 3))
 
 
-@pytest.mark.parametrize("form", ["packed", "interleaved", "separate"])
-def test_transformer_matches_onnx_runtime(form, evaluate_onnx, assert_scores, tmp_path):
+class SwinBuilder(TransformerBuilder):
+    """Tokens of 8 rows and 12 columns, in windows of 4 by 3. The dimensions are batch, rows, columns and channels."""
+
+    def __init__(self, query_factor=1, mask_value=-100):
+        super().__init__()
+        self.query_factor = query_factor
+        self.mask_value = mask_value
+
+    def add_transpose(self, tensor, *permutation):
+        return self.add_node("Transpose", tensor, perm=permutation)
+
+    def add_roll(self, tensor, shifts):
+        for axis, shift in enumerate(shifts, 1):
+            parts = self.add_slice(tensor, shift, 1000, axis), self.add_slice(tensor, 0, shift, axis)
+            tensor = self.add_node("Concat", *parts, axis=axis)
+        return tensor
+
+    def add_window_attention(self, tensor, is_dilated):
+        sizes, permutation = ((4, 2, 3, 4), (0, 2, 4, 1, 3, 5)) if is_dilated else ((2, 4, 4, 3), (0, 1, 3, 2, 4, 5))
+        windows = self.add_transpose(self.add_reshape(tensor, 1, *sizes, WIDTH), *permutation)
+        packed = self.add_linear(self.add_reshape(windows, 8, 12, WIDTH), 3 * WIDTH)
+        parts = self.add_transpose(self.add_reshape(packed, 8, 12, 3, HEAD_COUNT, -1), 2, 0, 3, 1, 4)
+        queries, keys, values = (self.add_node("Gather", parts, self.add_integers(index)) for index in range(3))
+        queries = self.add_node("Mul", queries, self.add_constant(self.query_factor))
+        logits = self.add_node("MatMul", queries, self.add_transpose(keys, 0, 1, 3, 2))
+        logits = self.add_node("Add", logits, self.add_constant(self.generator.normal(0, 2, (1, HEAD_COUNT, 12, 12))))
+        regions = self.generator.integers(2, size=(1, 8, 1, 12, 1))
+        mask = self.add_constant(self.mask_value * (regions != regions.swapaxes(3, 4)))
+        logits = self.add_node("Add", self.add_reshape(logits, 1, 8, HEAD_COUNT, 12, 12), mask)
+        heads = self.add_node("MatMul", self.add_softmax(self.add_reshape(logits, 8, HEAD_COUNT, 12, 12)), values)
+        windows = self.add_linear(self.add_reshape(self.add_transpose(heads, 0, 2, 1, 3), 8, 12, WIDTH))
+        image = self.add_transpose(self.add_reshape(windows, 1, 2, 4, 4, 3, WIDTH), 0, 1, 3, 2, 4, 5)
+        return self.add_reshape(image, 1, 8, 12, WIDTH)
+
+    def save_swin(self, path, is_dilated=False):
+        patches = self.add_convolution("image", WIDTH, 1, 2, 5, strides=[2, 1])
+        stream = self.add_transpose(patches, 0, 2, 3, 1)
+        mixed = self.add_window_attention(self.add_roll(self.add_layer_normalization(stream), (2, 1)), is_dilated)
+        stream = self.add_node("Add", stream, self.add_roll(mixed, (-2, -1)))
+        patches = self.add_transpose(self.add_reshape(stream, 1, 4, 2, 4, 3, WIDTH), 0, 1, 3, 4, 2, 5)
+        merged = self.add_node("Relu", self.add_reshape(patches, 1, 4, 4, 6 * WIDTH))
+        features = self.add_node("Flatten", merged)
+        return self.save_model(path, self.add_node("Gemm", features, self.add_weights(3, 96 * WIDTH), transB=1))
+
+
+def save_attention_pooling(path, query_count):
     builder = TransformerBuilder()
-    path = builder.save_transformer(tmp_path / "model.onnx", form)
-    batch = builder.generator.normal(size=(1, 1, SIZE, SIZE)).astype(np.float32)
+    _, keys, values = builder.add_heads(builder.add_layer_normalization(builder.add_tokens()), "separate")
+    latents = builder.add_linear(builder.add_constant(builder.generator.normal(size=(1, query_count, WIDTH))))
+    queries = builder.add_node("Transpose", builder.add_reshape(latents, 1, query_count, HEAD_COUNT, -1), perm=[0, 2, 1, 3])
+    heads = builder.add_node("MatMul", builder.add_softmax(builder.add_node("MatMul", queries, keys)), values)
+    joined = builder.add_reshape(builder.add_node("Transpose", heads, perm=[0, 2, 1, 3]), 1, -1)
+    return builder.save_model(path, builder.add_node("Gemm", joined, builder.add_weights(3, query_count * WIDTH), transB=1))
+
+
+TRANSFORMERS = {
+    "packed": lambda path: TransformerBuilder().save_transformer(path, "packed"),
+    "interleaved": lambda path: TransformerBuilder().save_transformer(path, "interleaved"),
+    "separate": lambda path: TransformerBuilder().save_transformer(path, "separate"),
+    "bias": lambda path: TransformerBuilder().save_transformer(path, add_softmax=TransformerBuilder.add_biased_softmax),
+    "swin": lambda path: SwinBuilder().save_swin(path),
+    # The mask exceeds the product's bound, so the logits are truncated before it.
+    "swin_with_small_queries": lambda path: SwinBuilder(query_factor=1e-3).save_swin(path),
+    "one_constant_query": lambda path: save_attention_pooling(path, 1),
+    "two_constant_queries": lambda path: save_attention_pooling(path, 2),
+}
+
+
+@pytest.mark.parametrize("name", TRANSFORMERS)
+def test_transformer_matches_onnx_runtime(name, evaluate_onnx, assert_scores, tmp_path):
+    path = TRANSFORMERS[name](tmp_path / "model.onnx")
+    batch = np.random.default_rng(0).normal(size=(1, 1, SIZE, SIZE)).astype(np.float32)
     np.testing.assert_allclose(
         evaluate_onnx(path, batch), create_session(path).run(None, {"image": batch}) * 2, atol=1e-4
     )
     assert_scores(path)
 
 
-def test_transposed_input_keeps_the_order_of_the_tokens(compile_model, compute_logits, unseen_scans, tmp_path):
-    path = TransformerBuilder().save_transformer(tmp_path / "model.onnx")
+def test_dilated_windows_and_infinite_masks_are_refused(get_refusal, tmp_path):
+    assert "windows of adjacent ones" in get_refusal(SwinBuilder().save_swin(tmp_path / "model.onnx", is_dilated=True))
+    assert "mask with -100" in get_refusal(SwinBuilder(mask_value=-1e9).save_swin(tmp_path / "model.onnx"))
+
+
+def test_concatenation_of_rows_that_is_no_roll_is_refused(get_refusal, tmp_path):
+    builder = TransformerBuilder()
+    stem = builder.add_stem()
+    rows = builder.add_node("Concat", builder.add_slice(stem, 3, SIZE, 2), builder.add_slice(stem, 1, 4, 2), axis=2)
+    assert "or as in a roll" in get_refusal(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(rows)))
+
+
+@pytest.mark.parametrize("name", ["packed", "swin"])
+def test_transposed_input_keeps_the_order_of_the_tokens(name, compile_model, compute_logits, unseen_scans, tmp_path):
+    path = TRANSFORMERS[name](tmp_path / "model.onnx")
     compile_model(path, "--transpose", activation="none")
     session = create_session(path)
     images = [np.asarray(Image.open(scan), np.float32).T[None, None] / 255 for scan in unseen_scans]
@@ -84,18 +168,20 @@ def test_transposed_input_keeps_the_order_of_the_tokens(compile_model, compute_l
     [
         lambda builder, logits: logits,
         lambda builder, logits: builder.add_node("Softmax", logits, axis=2),
-        lambda builder, logits: builder.add_softmax(
-            builder.add_node("Add", logits, builder.add_weights(1, TOKEN_COUNT))
+        lambda builder, logits: builder.add_node("Add", builder.add_softmax(logits), builder.add_weights(1, 1)),
+        lambda builder, logits: builder.add_softmax(builder.add_node("Add", logits, logits)),
+        lambda builder, logits: builder.add_reshape(
+            builder.add_softmax(builder.add_reshape(logits, 1, HEAD_COUNT, -1)), 1, HEAD_COUNT, TOKEN_COUNT, -1
         ),
         lambda builder, logits: builder.add_node("Mul", builder.add_softmax(logits), builder.add_constant(2)),
         lambda builder, logits: builder.add_node("Transpose", builder.add_softmax(logits), perm=[0, 1, 3, 2]),
     ],
-    ids=["no_softmax", "other_axis", "position_bias", "scaled_weights", "transposed_weights"],
+    ids=["no_softmax", "other_axis", "shifted_weights", "computed_bias", "merged_queries", "scaled_weights", "transposed_weights"],
 )
 def test_other_attention_is_refused(add_softmax, get_refusal, tmp_path):
     message = get_refusal(TransformerBuilder().save_transformer(tmp_path / "model.onnx", add_softmax=add_softmax))
     assert "1 node(s)" in message
-    assert "supported only as softmax(Q K^T * scalar) V" in message
+    assert "supported only as softmax(Q K^T * scalar + constant) V" in message
 
 
 def test_position_embedding_may_only_keep_its_size(assert_scores, get_refusal, tmp_path):
@@ -127,8 +213,9 @@ def test_output_with_shuffled_channels_is_refused(get_refusal, tmp_path):
 
 
 @pytest.mark.parametrize("dealer_count", [1, 0])
-def test_pair_matches_the_reference(dealer_count, compile_model, run_twinfer, start_cluster, unseen_scans, tmp_path):
-    compile_model(TransformerBuilder().save_transformer(tmp_path / "model.onnx"))
+@pytest.mark.parametrize("name", ["packed", "swin"])
+def test_pair_matches_the_reference(name, dealer_count, compile_model, run_twinfer, start_cluster, unseen_scans, tmp_path):
+    compile_model(TRANSFORMERS[name](tmp_path / "model.onnx"))
     with start_cluster(dealers=dealer_count, round_trip_ms=0) as cluster:
         cluster.publish_model(tmp_path / "model.twm")
         actual = run_twinfer("infer", *unseen_scans[:2], "--cluster", cluster.file, "--model", "test", "--json").stdout

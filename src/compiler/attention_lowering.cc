@@ -19,6 +19,7 @@ constexpr double kMaxCoarseStep = 0.75;
 constexpr int kWindowStepBits = 5;  // The exponential covers 12 to 24 below the maximum.
 constexpr double kMaxLogit = 1024;
 constexpr int kMaxAttentionBits = 14;  // What tables of 256 segments give.
+constexpr int kMaxBiasBits = 33;       // Half the bound of the product of the queries and the keys.
 constexpr int kMinWeightBits = 8;
 constexpr int kReciprocalOctaveCount = 2;
 
@@ -49,8 +50,13 @@ class AttentionLowering {
         precision_bits_(std::min(precision_bits, kMaxAttentionBits)) {}
 
   Result<AttentionResult> lower_nodes(TensorIndex query, TensorIndex key, TensorIndex value, double logit_scale) {
+    window_grid_ = {get_shape(key).height / node_.key_window.height, get_shape(key).width / node_.key_window.width};
+    block_count_ = window_grid_.get_element_count() * head_count_;
     const TensorIndex keys = split_heads(key, /*is_transposed=*/false);
-    const TensorIndex logits = multiply_matrices(keys, split_heads(query, /*is_transposed=*/true));
+    TensorIndex logits = multiply_matrices(keys, split_heads(query, /*is_transposed=*/true));
+    if (node_.bias.size() > 0) {
+      TWINFER_ASSIGN_OR_RETURN(logits, add_bias(logits, logit_scale));
+    }
     const uint32_t key_count = get_shape(logits).width;
     TWINFER_ASSIGN_OR_RETURN(const model::Interval values, bound_tensor(value));
     const int64_t value_bound = std::max(-values.minimum, values.maximum) + 1;
@@ -88,34 +94,84 @@ class AttentionLowering {
     return model::get_hull(builder_.get_bounds(tensor));
   }
 
-  // Heads x tokens x channels, or with the last two exchanged.
+  // Omits the axes of size 1, such as the windows of a global attention.
+  TensorIndex add_gather(model::Gather gather, TensorIndex input, ring::Shape shape) {
+    std::erase(gather.axes, std::vector<int32_t>{0});
+    gather.axes.resize(std::max<size_t>(gather.axes.size(), 1), {0});
+    return add_node(std::move(gather), {input}, shape);
+  }
+
+  // The offsets of the rows and columns of the windows, and then of those within one.
+  std::vector<std::vector<int32_t>> list_position_offsets(const ring::Shape& shape, uint32_t position_stride) const {
+    const uint32_t height = shape.height / window_grid_.height;
+    const uint32_t width = shape.width / window_grid_.width;
+    return {list_strided_offsets(window_grid_.height, height * shape.width * position_stride),
+            list_strided_offsets(window_grid_.width, width * position_stride),
+            list_strided_offsets(height, shape.width * position_stride), list_strided_offsets(width, position_stride)};
+  }
+
+  // Windows and heads x tokens x channels, or with the last two exchanged.
   TensorIndex split_heads(TensorIndex input, bool is_transposed) {
     const ring::Shape source = get_shape(input);
-    ring::Shape shape{head_count_, source.height * source.width, source.channel_count / head_count_};
-    model::Gather gather{{list_strided_offsets(head_count_, shape.channel_count),
-                          list_strided_offsets(shape.width, source.channel_count),
-                          list_strided_offsets(shape.channel_count, 1)}};
+    ring::Shape shape{block_count_, source.height * source.width * head_count_ / block_count_,
+                      source.channel_count / head_count_};
+    model::Gather gather{list_position_offsets(source, source.channel_count)};
+    gather.axes.insert(is_transposed ? gather.axes.begin() + 2 : gather.axes.end(),
+                       list_strided_offsets(shape.channel_count, 1));
+    gather.axes.insert(gather.axes.begin() + 2, list_strided_offsets(head_count_, shape.channel_count));
     if (is_transposed) {
-      std::swap(gather.axes[1], gather.axes[2]);
       std::swap(shape.width, shape.channel_count);
     }
-    return add_node(std::move(gather), {input}, shape);
+    return add_gather(std::move(gather), input, shape);
   }
 
   TensorIndex join_heads(TensorIndex input) {
     const uint32_t query_count = get_shape(input).channel_count;
-    return add_node(model::Gather{{list_strided_offsets(query_count, 1),
-                                   list_strided_offsets(node_.shape.channel_count, query_count)}},
-                    {input}, node_.shape);
+    const uint32_t window_size = query_count * node_.shape.channel_count;
+    const uint32_t width = node_.shape.width / window_grid_.width;
+    return add_gather(
+        model::Gather{{list_strided_offsets(window_grid_.height, window_grid_.width * window_size),
+                       list_strided_offsets(query_count / width, width),
+                       list_strided_offsets(window_grid_.width, window_size), list_strided_offsets(width, 1),
+                       list_strided_offsets(node_.shape.channel_count, query_count)}},
+        input, node_.shape);
+  }
+
+  // The bias is a secret parameter. Coarsens the logits, and so changes `scale`, if it would exceed their ring.
+  Result<TensorIndex> add_bias(TensorIndex logits, double& scale) {
+    const double magnitude = std::max(node_.bias.cwiseAbs().maxCoeff() / scale, 1.0);
+    if (const int shift = std::ilogb(magnitude) + 1 - kMaxBiasBits; shift > 0) {
+      TWINFER_ASSIGN_OR_RETURN(logits, lower_truncation(builder_, node_, logits, shift, std::nullopt));
+      scale = std::ldexp(scale, shift);
+    }
+    const ring::Shape shape = get_shape(logits);
+    const std::vector<std::vector<int32_t>> offsets = list_position_offsets(node_.shape, 1);
+    std::vector<double> bias;
+    for (uint32_t block = 0; block < block_count_; ++block) {
+      const uint32_t window = block / head_count_;
+      const int32_t origin = offsets[0][window / window_grid_.width] + offsets[1][window % window_grid_.width];
+      for (uint32_t key = 0; key < shape.width; ++key) {
+        for (const int32_t row_offset : offsets[2]) {
+          for (const int32_t column_offset : offsets[3]) {
+            const float value =
+                node_.bias(origin + row_offset + column_offset, key * head_count_ + block % head_count_);
+            bias.push_back(std::rint(value / scale));
+          }
+        }
+      }
+    }
+    const TensorIndex constants = builder_.add_node(node_, model::Constant{.is_per_element = true}, {},
+                                                    builder_.encode_parameters({}, bias), shape);
+    return add_node(model::WeightedSum{{1, 1}}, {logits, constants}, shape);
   }
 
   TensorIndex multiply_matrices(TensorIndex left, TensorIndex right) {
     return add_node(model::Product{model::Product::Kind::kMatrix}, {left, right},
-                    {head_count_, get_shape(left).width, get_shape(right).channel_count});
+                    {block_count_, get_shape(left).width, get_shape(right).channel_count});
   }
 
   TensorIndex pool_keys(model::Operation pool, TensorIndex input) {
-    return add_node(std::move(pool), {input}, {head_count_, 1, get_shape(input).channel_count});
+    return add_node(std::move(pool), {input}, {block_count_, 1, get_shape(input).channel_count});
   }
 
   // 2^weight_bits * exp(logit - an upper bound of its row that is within one coarse step of the maximum).
@@ -136,7 +192,7 @@ class AttentionLowering {
     TWINFER_ASSIGN_OR_RETURN(const TensorIndex coarse, lower_truncation(builder_, node_, logits, shift, coarse_bits));
     const TensorIndex maxima = pool_keys(model::MaxPool{{.columns = {.size = shape.width}}}, coarse);
     const TensorIndex repeated =
-        add_node(model::Gather{{list_strided_offsets(head_count_, shape.channel_count),
+        add_node(model::Gather{{list_strided_offsets(block_count_, shape.channel_count),
                                 list_strided_offsets(shape.width, 0), list_strided_offsets(shape.channel_count, 1)}},
                  {maxima}, shape);
     TWINFER_ASSIGN_OR_RETURN(
@@ -182,6 +238,8 @@ class AttentionLowering {
   const GraphNode& node_;
   uint32_t head_count_;
   int precision_bits_;
+  ring::Shape window_grid_;   // The number of windows along each axis.
+  uint32_t block_count_ = 0;  // One per window and head.
 };
 
 }  // namespace

@@ -23,7 +23,7 @@ class AttentionProgram {
  public:
   AttentionProgram(uint32_t token_count, double logit_scale, int precision_bits)
       : token_count_(token_count), logit_scale_(logit_scale) {
-    const GraphNode node{.name = "attention", .shape = {1, token_count, kChannelCount}};
+    const GraphNode node{.name = "attention", .shape = {1, token_count, kChannelCount}, .key_window = {1, token_count}};
     builder_.add_node(node, model::Input{-kMaxValue, kMaxValue - 1, true}, {}, {},
                       ring::Shape{3, token_count, kChannelCount});
     std::vector<int32_t> row(node.shape.get_element_count());

@@ -41,8 +41,8 @@ Status validate_graph_size(const Graph& graph) {
   for (const GraphNode& node : graph.nodes) {
     element_count += node.shape.get_element_count();
     if (node.kind == NodeKind::kAttention) {
-      element_count += kMinAttentionTensorCount * node.group_count * node.get_position_count() *
-                       graph.nodes[node.inputs[1]].get_position_count();
+      element_count +=
+          kMinAttentionTensorCount * node.group_count * node.get_position_count() * node.key_window.get_element_count();
     }
     operation_count += static_cast<double>(node.shape.get_element_count()) *
                        static_cast<double>(std::max<Eigen::Index>(node.weights.rows(), node.get_tap_count()));

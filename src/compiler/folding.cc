@@ -102,6 +102,12 @@ void absorb_padding(const Graph& graph, GraphNode& node) {
   }
 }
 
+bool is_roll(const Graph& graph, const GraphNode& node) {
+  const auto keeps_order = [](const AxisMap& map) { return map.divisor == 1 && map.step == 1 && !map.reads_zero(); };
+  return node.kind == NodeKind::kResampling && node.shape == graph.get_input_shape(node) && keeps_order(node.row_map) &&
+         keeps_order(node.column_map);
+}
+
 // Turns second(first(x)) into first(second(x)). One of the two is a pool or a resampling.
 NodeIndex swap_with_input(Graph& graph, GraphNode second) {
   // A copy, since later passes visit unused nodes too.
@@ -140,6 +146,12 @@ NodeIndex fold_node(Graph& graph, GraphNode node, const NodeOrigin& origin) {
   // A later convolution can then absorb the map.
   if (node.kind == NodeKind::kResampling && graph.is_affine_map(producer) && producer.bias.rows() == 1 &&
       (producer.bias.isZero(0) || !(node.row_map.reads_zero() || node.column_map.reads_zero()))) {
+    return swap_with_input(graph, std::move(node));
+  }
+  // The convolution then stays in the sum that reads it, and needs no rescale of its own.
+  if (owns_convolution && is_roll(graph, node) && producer.window == ring::Window{} &&
+      producer.get_position_count() == graph.nodes[producer.inputs[0]].get_position_count() &&
+      !graph.reads_padding(producer) && producer.bias.rows() == 1) {
     return swap_with_input(graph, std::move(node));
   }
   if (node.kind == NodeKind::kConvolution) {

@@ -126,7 +126,8 @@ NodeIndex Graph::add_attention(const std::string& name, NodeIndex queries, NodeI
                    .kind = NodeKind::kAttention,
                    .inputs = std::move(inputs),
                    .shape = shape,
-                   .group_count = head_count});
+                   .group_count = head_count,
+                   .key_window = {nodes[keys].shape.height, nodes[keys].shape.width}});
 }
 
 NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inputs) {

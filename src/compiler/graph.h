@@ -36,7 +36,7 @@ enum class NodeKind {
   kCentering,   // Subtracts the mean of the channels at each position.
   kGrouping,    // Gives each group of channels one position, with all its elements as the channels, or the reverse.
   kFlattening,  // Lists the positions along one axis.
-  kAttention,   // For each head, softmax(queries * keys^T) * values. The positions are the tokens.
+  kAttention,   // For each head, softmax(queries * keys^T + bias) * values. The positions are the tokens.
   kInverseDeviation,  // 1 / sqrt(the mean square of the channels + epsilon), at each position.
   kThreshold,         // Clamps each channel on one side, and subtracts the result for 0. Keeps its input's scales.
 };
@@ -53,7 +53,9 @@ struct GraphNode {
   uint32_t group_count = 1;  // Of a convolution, or the heads of an attention.
   // One row per (window row, window column, input channel within the group), one column per output channel.
   Matrix weights;
-  Matrix bias;                   // One row, or one per position.
+  // One row, or one per position. An attention's is empty, or has one row per query and one column per (key's row
+  // within the window, its column, head).
+  Matrix bias;
   float upper_limit = INFINITY;  // Of a Relu.
   // The Relu's result is rounded to integers, as in a quantized ONNX model. The integer program omits this.
   bool is_rounded = false;
@@ -82,6 +84,10 @@ struct GraphNode {
   // Of a kRescale whose consumer's ring limits its bits.
   std::optional<int> max_activation_bits;
   bool is_column_major = false;  // Of a kFlattening.
+
+  // Of a kAttention: the rows and columns of the keys that a query reads. Unless those are all, the queries have the
+  // keys' shape and the same windows.
+  ring::Shape key_window;
 
   // Whether the node is the root of a tree of linear nodes.
   bool is_activation() const {
@@ -147,7 +153,7 @@ struct Graph {
   NodeIndex add_normalization(const std::string& name, NodeIndex input, bool subtracts_mean, double epsilon);
   // The same with the mean subtracted, over all positions and each of `group_count` groups of channels.
   NodeIndex add_group_normalization(const std::string& name, NodeIndex input, uint32_t group_count, double epsilon);
-  // The operands have one channel count, and `keys` and `values` the same positions.
+  // The operands have one channel count, and `keys` and `values` the same positions, which form one window.
   NodeIndex add_attention(const std::string& name, NodeIndex queries, NodeIndex keys, NodeIndex values,
                           uint32_t head_count);
   // Returns the input itself if there is only one.

@@ -80,8 +80,10 @@ bool accepts_nan(const OnnxNode& node, int input_index) {
 
 void exchange_axes(Axes& axes) {
   for (Axis& axis : axes) {
-    if (axis.kind == AxisKind::kRow || axis.kind == AxisKind::kColumn) {
-      axis.kind = axis.kind == AxisKind::kRow ? AxisKind::kColumn : AxisKind::kRow;
+    const bool is_row = axis.get_whole_kind() == AxisKind::kRow;
+    if (axis.is_position()) {
+      axis.kind = axis.is_part() ? (is_row ? AxisKind::kColumnPart : AxisKind::kRowPart)
+                                 : (is_row ? AxisKind::kColumn : AxisKind::kRow);
     }
   }
 }
@@ -372,6 +374,9 @@ class Importer {
       element_budget_ += kElementsPerStoredElement * static_cast<int64_t>(proto.ByteSizeLong() / sizeof(float));
     }
     if (const auto* tensor = std::get_if<TensorValue>(&value)) {
+      if (tensor->attention && tensor->attention->bias.use_count() == 1) {
+        element_budget_ -= std::ssize(*tensor->attention->bias);
+      }
       for (const model::ScoreFunction& function : tensor->score_functions) {
         element_budget_ -= static_cast<int64_t>(function.size() * sizeof(model::ScoreStep) / sizeof(double));
       }
@@ -397,9 +402,9 @@ class Importer {
     if (tensor == nullptr) {
       return make_model_error("output '{}' must be computed from the image, by the first output of each node", name);
     }
-    if (tensor->attention || contains_axis(tensor->order, AxisKind::kChannelPart)) {
-      return make_model_error("output '{}' has the weights of an attention, or channels that a Transpose has split",
-                              name);
+    if (tensor->attention || std::ranges::any_of(tensor->order, &Axis::is_part)) {
+      return make_model_error(
+          "output '{}' has the weights of an attention, or rows, columns or channels that a Transpose has split", name);
     }
     GraphOutput output{shorten_name(name), tensor->node, tensor->activation, tensor->score_functions};
     if (const Status status = prepare_score_functions(graph_, output); !status.is_ok()) {

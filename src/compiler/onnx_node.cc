@@ -123,8 +123,8 @@ Error make_inner_activation_error() {
 
 Error make_attention_error() {
   return make_model_error(
-      "a matrix product of two computed tensors is supported only as softmax(Q K^T * scalar) V, over all positions and "
-      "with equal heads. Windows, masks, position biases and constant queries are not");
+      "a matrix product of two computed tensors is supported only as softmax(Q K^T * scalar + constant) V, with equal "
+      "heads, over all positions or over windows of adjacent ones");
 }
 
 Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t channel_count) {

@@ -31,10 +31,15 @@ Result<TensorValue> sample_axis(const OnnxNode& node, Graph& graph, const Tensor
 Result<TensorValue> resample_axes(const OnnxNode& node, Graph& graph, const TensorValue& tensor,
                                   const std::map<size_t, AxisMap>& maps);
 
+// If a dimension of `tensor` holds the channels of a patch of positions, makes them the channels of one position.
+Result<Value> merge_patches(const OnnxNode& node, Graph& graph, const TensorValue& tensor);
+// The result of a Concat of the two parts of one tensor in reverse order, as in torch.roll. Otherwise nothing.
+std::optional<TensorValue> roll_positions(const OnnxNode& node, Graph& graph, size_t axis);
+
 // Repeats the channels, rows and columns of which `input` has one and `shape` several.
 Result<NodeIndex> broadcast_node(const OnnxNode& node, Graph& graph, NodeIndex input, const ring::Shape& shape);
 
-// Whether the node is a MatMul of two computed tensors, or reads the result of one that is not yet an attention.
+// Whether the node is a MatMul with a computed second input, or reads the result of one that is not yet an attention.
 bool is_attention_step(const OnnxNode& node);
 Result<Value> import_attention_step(const OnnxNode& node, Graph& graph);
 // A Concat of a computed tensor and a constant, such as a class token, along `axis`, which holds the positions.

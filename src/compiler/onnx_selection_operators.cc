@@ -74,7 +74,9 @@ Result<TensorValue> select_channel_part(const OnnxNode& node, Graph& graph, cons
   TWINFER_ASSIGN_OR_RETURN(const TensorValue result, select_channels(node, graph, tensor, channels));
   for (Axes& group : groups) {
     for (Axis& other : group) {
-      other.stride = other.stride > part.stride ? other.stride / part.size * std::ssize(indices) : other.stride;
+      if (other.kind == AxisKind::kChannelPart && other.stride > part.stride) {
+        other.stride = other.stride / part.size * std::ssize(indices);
+      }
     }
   }
   groups[axis][0].size = std::ssize(indices);
@@ -89,7 +91,7 @@ Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const
   if (indices.empty()) {
     return make_model_error("the selection along axis {} is empty", axis);
   }
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_channel_parts(tensor));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_parts(tensor));
   if (groups[axis].size() == 1 && groups[axis][0].kind == AxisKind::kChannelPart) {
     return select_channel_part(node, graph, tensor, std::move(groups), axis, indices);
   }

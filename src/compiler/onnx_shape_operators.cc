@@ -68,7 +68,7 @@ Result<Value> import_cast_like(const OnnxNode& node, Graph& /*graph*/) {
   return cast_input(node, target.is_integer ? ElementType::kInteger : ElementType::kFloat);
 }
 
-Result<Value> import_reshape(const OnnxNode& node, Graph& /*graph*/) {
+Result<Value> import_reshape(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const Dimensions input, node.get_dimensions(0));
   TWINFER_ASSIGN_OR_RETURN(Dimensions dimensions, node.get_list(1));
   for (size_t index = 0; index < std::min(input.size(), dimensions.size()); ++index) {
@@ -81,7 +81,9 @@ Result<Value> import_reshape(const OnnxNode& node, Graph& /*graph*/) {
     TWINFER_ASSIGN_OR_RETURN(const int64_t known_count, count_elements(dimensions));
     *inferred = multiply_dimensions(input) / std::max<int64_t>(known_count, 1);
   }
-  return reshape_input(node, dimensions);
+  TWINFER_ASSIGN_OR_RETURN(Value result, reshape_input(node, dimensions));
+  const auto* tensor = std::get_if<TensorValue>(&result);
+  return tensor == nullptr ? std::move(result) : merge_patches(node, graph, *tensor);
 }
 
 Result<Value> import_flatten(const OnnxNode& node, Graph& /*graph*/) {
@@ -138,7 +140,7 @@ Result<Value> import_transpose(const OnnxNode& node, Graph& /*graph*/) {
                                  permute_items(compute_strides(input), permutation)));
   }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue tensor, node.get_view(0));
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_channel_parts(tensor));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_parts(tensor));
   return Value(tensor.replace_view(create_view(tensor.node, permute_items(groups, permutation))));
 }
 
@@ -159,7 +161,8 @@ Result<Value> concatenate_tensors(const OnnxNode& node, Graph& graph, size_t axi
     const ring::Shape& shape = graph.nodes[input.node].shape;
     const Axes joined_axes = std::exchange(groups[axis], {{AxisKind::kChannel, total_size}});
     if (!holds_channels(joined_axes, shape) || (index > 0 && groups != result_groups)) {
-      return make_model_error("computed tensors can be joined only along their channels, but axis is {}", axis);
+      return make_model_error(
+          "computed tensors can be joined only along their channels, or as in a roll, but axis is {}", axis);
     }
     if (input.activation) {
       TWINFER_RETURN_IF_ERROR(node.check_result_size({total_size, model::kMaxScoreStepCount}));
@@ -208,6 +211,9 @@ Result<Value> import_concatenation(const OnnxNode& node, Graph& graph) {
   }
   if (!node.is_constant(0)) {
     TWINFER_RETURN_IF_ERROR(count_elements(dimensions));
+    if (const std::optional<TensorValue> rolled = roll_positions(node, graph, axis)) {
+      return Value(*rolled);
+    }
     const std::optional<TensorValue> stack = stack_tensors(node, graph, axis);
     return stack ? Value(*stack) : concatenate_tensors(node, graph, axis, total_size);
   }

@@ -12,7 +12,30 @@ Error make_split_axis_error(const TensorValue& tensor) {
                           fmt::join(tensor.dimensions, ", "));
 }
 
+AxisKind get_part_kind(const Axis& axis) {
+  const AxisKind kind = axis.get_whole_kind();
+  return kind == AxisKind::kChannel ? AxisKind::kChannelPart
+         : kind == AxisKind::kRow   ? AxisKind::kRowPart
+                                    : AxisKind::kColumnPart;
+}
+
+template <typename Predicate>
+Result<std::vector<Axes>> group_without(const TensorValue& tensor, Predicate is_refused) {
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_parts(tensor));
+  if (std::ranges::any_of(groups, [&](const Axes& group) { return std::ranges::any_of(group, is_refused); })) {
+    return make_split_axis_error(tensor);
+  }
+  return groups;
+}
+
 }  // namespace
+
+AxisKind Axis::get_whole_kind() const {
+  return kind == AxisKind::kChannelPart  ? AxisKind::kChannel
+         : kind == AxisKind::kRowPart    ? AxisKind::kRow
+         : kind == AxisKind::kColumnPart ? AxisKind::kColumn
+                                         : kind;
+}
 
 int64_t TensorValue::get_batch_size() const {
   const auto found = std::ranges::find(order, AxisKind::kBatch, &Axis::kind);
@@ -27,7 +50,7 @@ TensorValue create_view(NodeIndex node, const std::vector<Axes>& groups) {
       if (axis.size == 1) {
         continue;
       }
-      if (axis.kind == AxisKind::kChannelPart && !view.order.empty() && view.order.back().kind == axis.kind &&
+      if (axis.is_part() && !view.order.empty() && view.order.back().kind == axis.kind &&
           view.order.back().stride == axis.size * axis.stride) {
         view.order.back() = {axis.kind, view.order.back().size * axis.size, axis.stride};
       } else {
@@ -35,8 +58,10 @@ TensorValue create_view(NodeIndex node, const std::vector<Axes>& groups) {
       }
     }
   }
-  if (std::ranges::count(view.order, AxisKind::kChannelPart, &Axis::kind) == 1) {
-    std::ranges::find(view.order, AxisKind::kChannelPart, &Axis::kind)->kind = AxisKind::kChannel;
+  for (Axis& axis : view.order) {
+    if (std::ranges::count(view.order, axis.kind, &Axis::kind) == 1) {
+      axis.kind = axis.get_whole_kind();
+    }
   }
   return view;
 }
@@ -50,14 +75,14 @@ TensorValue create_image_view(const Graph& graph, NodeIndex node, int64_t batch_
 }
 
 Result<std::vector<Axes>> group_axes(const TensorValue& tensor) {
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_channel_parts(tensor));
-  if (std::ranges::any_of(groups, [](const Axes& group) { return contains_axis(group, AxisKind::kChannelPart); })) {
-    return make_split_axis_error(tensor);
-  }
-  return groups;
+  return group_without(tensor, [](const Axis& axis) { return axis.is_part(); });
 }
 
-Result<std::vector<Axes>> group_channel_parts(const TensorValue& tensor) {
+Result<std::vector<Axes>> group_position_parts(const TensorValue& tensor) {
+  return group_without(tensor, [](const Axis& axis) { return axis.kind == AxisKind::kChannelPart; });
+}
+
+Result<std::vector<Axes>> group_parts(const TensorValue& tensor) {
   std::vector<Axes> groups;
   Axes order = tensor.order;
   auto axis = order.begin();
@@ -66,9 +91,9 @@ Result<std::vector<Axes>> group_channel_parts(const TensorValue& tensor) {
     int64_t size = 1;
     while (size < dimension && axis != order.end()) {
       const int64_t missing_size = dimension / size;
-      const bool is_channel = axis->kind == AxisKind::kChannel || axis->kind == AxisKind::kChannelPart;
-      if (is_channel && missing_size > 1 && axis->size > missing_size && axis->size % missing_size == 0) {
-        *axis = {AxisKind::kChannelPart, axis->size / missing_size, axis->stride};
+      if (axis->kind != AxisKind::kBatch && missing_size > 1 && axis->size > missing_size &&
+          axis->size % missing_size == 0) {
+        *axis = {get_part_kind(*axis), axis->size / missing_size, axis->stride};
         groups.back().push_back({axis->kind, missing_size, axis->size * axis->stride});
       } else {
         groups.back().push_back(*axis++);
@@ -88,22 +113,28 @@ bool holds_channels(const Axes& axes, const ring::Shape& shape) {
   return axes == create_view(0, {{Axis{AxisKind::kChannel, shape.channel_count}}}).order;
 }
 
-std::vector<Eigen::Index> list_element_indices(const TensorValue& tensor, const ring::Shape& shape) {
-  std::vector<Eigen::Index> indices = {0};
-  for (const Axis& axis : tensor.order) {
-    if (axis.kind == AxisKind::kBatch) {
-      continue;
-    }
-    const int64_t stride = axis.kind == AxisKind::kChannel  ? 1
-                           : axis.kind == AxisKind::kColumn ? shape.channel_count
-                                                            : int64_t{shape.width} * shape.channel_count;
-    for (const Eigen::Index outer_index : std::exchange(indices, {})) {
-      for (int64_t position = 0; position < axis.size; ++position) {
-        indices.push_back(outer_index + position * stride);
+std::vector<Eigen::Index> list_axis_offsets(const Axes& axes, const std::function<int64_t(const Axis&)>& get_stride) {
+  std::vector<Eigen::Index> offsets = {0};
+  for (const Axis& axis : axes) {
+    const int64_t stride = get_stride(axis);
+    for (const Eigen::Index outer_offset : std::exchange(offsets, {})) {
+      for (int64_t index = 0; index < axis.size; ++index) {
+        offsets.push_back(outer_offset + index * stride);
       }
     }
   }
-  return indices;
+  return offsets;
+}
+
+std::vector<Eigen::Index> list_element_indices(const TensorValue& tensor, const ring::Shape& shape) {
+  Axes axes = tensor.order;
+  std::erase_if(axes, [](const Axis& axis) { return axis.kind == AxisKind::kBatch; });
+  return list_axis_offsets(axes, [&](const Axis& axis) {
+    const AxisKind kind = axis.get_whole_kind();
+    return axis.stride * (kind == AxisKind::kChannel  ? 1
+                          : kind == AxisKind::kColumn ? shape.channel_count
+                                                      : int64_t{shape.width} * shape.channel_count);
+  });
 }
 
 Result<Matrix> broadcast_to_tensor(const ConstantValue& constant, const TensorValue& tensor, const ring::Shape& shape) {
@@ -116,7 +147,7 @@ Result<Matrix> broadcast_to_tensor(const ConstantValue& constant, const TensorVa
     return Matrix(Matrix::Constant(1, shape.channel_count, static_cast<float>(constant.elements[0])));
   }
   // The constant is expanded only along the dimensions in which it varies, and along the channels.
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(tensor));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_position_parts(tensor));
   const size_t first_dimension = groups.size() - constant.dimensions.size();
   bool varies_by_position = false;
   for (size_t index = first_dimension; index < groups.size(); ++index) {

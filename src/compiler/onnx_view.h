@@ -1,6 +1,7 @@
 // How ONNX sees a node of the float graph. Reshape and Transpose change only this view and move no element.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "compiler/graph.h"
@@ -8,14 +9,19 @@
 
 namespace twinfer::compiler {
 
-// A kChannelPart is one digit of the channel index, such as the head, where a Transpose has separated the digits.
-enum class AxisKind { kBatch, kChannel, kRow, kColumn, kChannelPart };
+// A part is one digit of an index, where a Transpose has separated the digits: the head of a channel, or the window of
+// a row.
+enum class AxisKind { kBatch, kChannel, kRow, kColumn, kChannelPart, kRowPart, kColumnPart };
 
 struct Axis {
   AxisKind kind = AxisKind::kBatch;
   int64_t size = 1;
-  int64_t stride = 1;  // Of a kChannelPart, in channels.
+  int64_t stride = 1;  // Of a part, in channels, rows or columns.
 
+  // The axis of which this is a part, or else `kind`.
+  AxisKind get_whole_kind() const;
+  bool is_part() const { return kind != get_whole_kind(); }
+  bool is_position() const { return get_whole_kind() == AxisKind::kRow || get_whole_kind() == AxisKind::kColumn; }
   bool operator==(const Axis&) const = default;
 };
 
@@ -26,6 +32,8 @@ struct AttentionWeights {
   NodeIndex keys = 0;
   std::vector<Axes> query_groups;
   Axes key_positions;
+  // Null, or what is added to the logits, in their ONNX element order.
+  std::shared_ptr<const std::vector<double>> bias;
   bool is_normalized = false;  // Whether the Softmax has been applied.
 };
 
@@ -68,13 +76,16 @@ TensorValue create_image_view(const Graph& graph, NodeIndex node, int64_t batch_
 // The axes that each dimension consists of. Fails if a Reshape has split an axis.
 Result<std::vector<Axes>> group_axes(const TensorValue& tensor);
 
-// The same, but a Reshape may have split the channels.
-Result<std::vector<Axes>> group_channel_parts(const TensorValue& tensor);
+// The same, but a Reshape may have split any axis, or the rows and columns.
+Result<std::vector<Axes>> group_parts(const TensorValue& tensor);
+Result<std::vector<Axes>> group_position_parts(const TensorValue& tensor);
 
 bool contains_axis(const Axes& axes, AxisKind kind);
 // Whether `axes` are the channels of `shape` and nothing else. One channel is held by any dimension of size 1.
 bool holds_channels(const Axes& axes, const ring::Shape& shape);
 
+// For each element of `axes` in row-major order, the sum of each index times `get_stride(axis)`.
+std::vector<Eigen::Index> list_axis_offsets(const Axes& axes, const std::function<int64_t(const Axis&)>& get_stride);
 // For each element of one scan in ONNX order, its channels-last index.
 std::vector<Eigen::Index> list_element_indices(const TensorValue& tensor, const ring::Shape& shape);
 

@@ -218,17 +218,37 @@ Result<Value> import_transposed_convolution(const OnnxNode& node, Graph& graph) 
   return add_image_node(graph, std::move(result), input);
 }
 
+// Such as the projection of an attention's learned queries.
+Result<Value> multiply_constants(const OnnxNode& node) {
+  const ConstantValue& left = **node.get_constant(0);
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* right, node.get_constant(1));
+  if (node.proto.op_type() != "MatMul" || left.elements.empty() || left.dimensions.empty() ||
+      right->dimensions.size() != 2 || left.dimensions.back() != right->dimensions[0]) {
+    return make_model_error("constants [{}] and [{}] can only be multiplied by MatMul, with a matrix as input 1",
+                            fmt::join(left.dimensions, ", "), fmt::join(right->dimensions, ", "));
+  }
+  const int64_t row_count = std::ssize(left.elements) / left.dimensions.back();
+  const int64_t column_count = right->dimensions[1];
+  TWINFER_RETURN_IF_ERROR(count_elements({std::ssize(left.elements), column_count}));  // Limits the work.
+  ConstantValue result{left.dimensions, {}, left.element_type};
+  result.dimensions.back() = column_count;
+  TWINFER_RETURN_IF_ERROR(node.check_result_size(result.dimensions));
+  result.elements.resize(row_count * column_count);
+  MatrixOfDoubles::Map(result.elements.data(), row_count, column_count) =
+      MatrixOfDoubles::Map(left.elements.data(), row_count, left.dimensions.back()) *
+      MatrixOfDoubles::Map(right->elements.data(), right->dimensions[0], column_count);
+  return Value(std::move(result));
+}
+
 // Gemm, and MatMul, which is Gemm with default attributes. The product is over the channels at each position, or over
 // all elements of a scan.
 Result<Value> import_matrix_product(const OnnxNode& node, Graph& graph) {
   if (node.is_constant(0)) {
-    return make_model_error(
-        "input 0 is a constant, such as the learned queries of attention pooling, but must depend on the image");
+    return multiply_constants(node);
   }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
-
   TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(1));
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_position_parts(input));
   if (groups.empty() || constant->dimensions.size() != 2 || constant->elements.empty() ||
       node.get_integer("transA", 0) != 0) {
     return make_model_error("input 1 must be a matrix, and transA must be 0");

@@ -30,6 +30,11 @@ void transpose_graph(Graph& graph) {
   for (GraphNode& node : graph.nodes) {
     node.weights = transpose_row_blocks(node.weights, node.window.rows.size, node.window.columns.size);
     node.bias = transpose_row_blocks(node.bias, node.shape.height, node.shape.width);
+    if (node.kind == NodeKind::kAttention) {
+      node.bias =
+          transpose_row_blocks(node.bias.transpose(), node.key_window.height, node.key_window.width).transpose();
+      std::swap(node.key_window.height, node.key_window.width);
+    }
     std::swap(node.shape.height, node.shape.width);
     std::swap(node.window.rows, node.window.columns);
     std::swap(node.row_divisors, node.column_divisors);

@@ -107,7 +107,11 @@ const FloatOperation& get_convolution_operation() {
 }
 
 Matrix evaluate_convolution(const GraphNode& node, const ring::Shape& input_shape, const Matrix& input) {
-  Matrix output = node.bias.replicate(node.get_position_count() / node.bias.rows(), 1);
+  // Eigen's replicate() divides for each element.
+  Matrix output(node.get_position_count(), node.bias.cols());
+  for (Index position = 0; position < output.rows(); ++position) {
+    output.row(position) = node.bias.row(position % node.bias.rows());
+  }
   if (is_depthwise(node, input_shape)) {
     visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
       output.row(position) += input.row(source).cwiseProduct(node.weights.row(tap));
