@@ -8,7 +8,8 @@ namespace twinfer::server {
 
 class UsageRecorder {
  public:
-  static constexpr Duration kWriteDelay = std::chrono::seconds(1);
+  // A crash loses the counts of this time. It also bounds the rate of syncs beside the ledger's.
+  static constexpr Duration kWriteDelay = std::chrono::milliseconds(100);
   // Of one hospital. Each run of `twinfer infer` has its own counter.
   static constexpr size_t kMaxDailyCounterCount = 100'000;
   static constexpr size_t kMaxUnwrittenCounterCount = 1024;
