@@ -291,7 +291,7 @@ TEST_F(ModelLifecycleTest, UploadResumesAndCorruptDataIsSentAgain) {
 
   disks_[0]->files.at(shares[0].version->id.to_hex() + ".share").back() ^= 1;
   restart_server(0);
-  EXPECT_TRUE(processes_[0]->catalog.get_versions().empty());
+  EXPECT_TRUE(loop_.run_until([&] { return processes_[0]->catalog.get_versions().empty(); }, 2s));
   EXPECT_TRUE(publish_version(shares)->failures.empty());
   EXPECT_EQ(processes_[0]->catalog.get_versions().size(), 1);
 }
@@ -316,6 +316,7 @@ TEST_F(ModelLifecycleTest, EmptyOldAndCorruptDisksAreRepairedFromTheSameOperator
   cut_power();
   for (size_t index = 0; index < server_count_; ++index) {
     EXPECT_TRUE(is_serving(index, shares)) << index;
+    EXPECT_TRUE(model::parse_share(model::view_as_bytes(disks_[index]->files.at(share_name))).is_ok()) << index;
     EXPECT_EQ(processes_[index]->catalog.get_versions().size(), 1);
     EXPECT_EQ(internet_.get_sent_byte_count(fmt::format("server{}", index), fmt::format("server{}", index ^ 1)), 0);
   }
@@ -771,6 +772,23 @@ TEST_F(ModelLifecycleTest, APublicationReplacesTheLostOrCorruptFileOfALoadedShar
   EXPECT_TRUE(publish_version(first_)->failures.empty());
   cut_power();
   EXPECT_TRUE(is_serving(0, first_) && is_serving(1, first_));
+  EXPECT_TRUE(model::parse_share(model::view_as_bytes(disks_[1]->files.at(name))).is_ok());
+}
+
+TEST_F(ModelLifecycleTest, CorruptWeightsAreFoundAtTheirLoadOrInTheBackgroundAndNotAtTheStart) {
+  publish_versions();
+  set_isolated({0}, true);  // It can copy no share.
+  for (const Shares* shares : {&first_, &second_}) {
+    disks_[0]->files.at(model_store::get_share_name((*shares)[0].version->id)).back() ^= 1;
+  }
+  restart_server(0);
+  EXPECT_EQ(processes_[0]->catalog.get_versions().size(), 2);
+  EXPECT_FALSE(wait_for_result<Result<std::shared_ptr<const model_store::ServedModel>>>([&](auto on_done) {
+                 processes_[0]->store->get_shares().load_weights(first_[0].version->id, std::move(on_done));
+               }).is_ok());
+  EXPECT_EQ(processes_[0]->catalog.get_versions().size(), 1);
+  loop_.run_for(3s);
+  EXPECT_TRUE(processes_[0]->catalog.get_versions().empty());
 }
 
 TEST_F(ModelLifecycleTest, AnUploadLeavesDiskSpaceAndNoPartialFileAfterAWriteError) {

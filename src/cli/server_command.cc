@@ -42,6 +42,7 @@ class ServerService final : public node::NodeService {
                                                                    .workers = resources.workers,
                                                                    .ledger_executor = resources.disk_executor,
                                                                    .model_executor = model_executor_,
+                                                                   .usage_executor = usage_executor_,
                                                                    .random = get_system_random(),
                                                                    .network = resources.network,
                                                                    .verifier = resources.verifier,
@@ -49,7 +50,8 @@ class ServerService final : public node::NodeService {
                                                                    .ledger = std::move(ledger),
                                                                    .model_disk = std::move(model_disk),
                                                                    .failed_check_directory = std::move(failed_checks),
-                                                                   .usage_store = std::move(usage_store)}));
+                                                                   .usage_store = std::move(usage_store),
+                                                                   .plans_in_parallel = true}));
     return {};
   }
 
@@ -74,6 +76,7 @@ class ServerService final : public node::NodeService {
 
  private:
   WorkerPool model_executor_{1};
+  WorkerPool usage_executor_{1};
   std::unique_ptr<server::Server> server_;
 };
 

@@ -63,13 +63,18 @@ void append_parameters(const Parameters& parameters, std::vector<Bytes>& parts) 
   }
 }
 
+size_t get_parameter_bytes(const Program& program, bool has_high_weights) {
+  size_t byte_count = 0;
+  for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
+    byte_count += get_weight_count(program, index) * (has_high_weights ? 8 : program.word_bits / 8) +
+                  get_bias_count(program, index) * (program.word_bits / 8);
+  }
+  return byte_count;
+}
+
 Result<Parameters> parse_parameters(const Program& program, Bytes bytes, bool has_high_weights) {
   has_high_weights = has_high_weights || program.word_bits == 64;
-  size_t expected_size = 0;
-  for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
-    expected_size += get_weight_count(program, index) * (has_high_weights ? 8 : 4) +
-                     get_bias_count(program, index) * (program.word_bits / 8);
-  }
+  const size_t expected_size = get_parameter_bytes(program, has_high_weights);
   if (bytes.size() != expected_size) {
     return make_error(ErrorCode::kDataLoss, "the parameters have {} bytes, expected {}", bytes.size(), expected_size);
   }

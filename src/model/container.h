@@ -32,7 +32,10 @@ Result<Container> parse_container(const Format& format, Bytes file);
 // Appends each node's weights and then its bias, and then their high words, if they have any.
 void append_parameters(const Parameters& parameters, std::vector<Bytes>& parts);
 
-// The inverse, for a valid program. With `has_high_weights`, the weights have 64 bits in any program.
+// The size of a valid program's parameters. With `has_high_weights`, the weights have 64 bits in any program.
+size_t get_parameter_bytes(const Program& program, bool has_high_weights);
+
+// The inverse of append_parameters(), for a valid program.
 Result<Parameters> parse_parameters(const Program& program, Bytes bytes, bool has_high_weights = false);
 
 Buffer join_parts(std::span<const Bytes> parts);

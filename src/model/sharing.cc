@@ -51,6 +51,10 @@ std::vector<Bytes> list_body_parts(const ModelShare& share) {
   return parts;
 }
 
+Error make_digest_error() {
+  return make_error(ErrorCode::kDataLoss, "the model share is truncated or corrupt: its digest does not match");
+}
+
 }  // namespace
 
 Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const Seed& seed) {
@@ -86,16 +90,27 @@ Buffer serialize_share(const ModelShare& share) {
   return join_parts(parts);
 }
 
-Result<ModelShare> parse_share(Bytes file) {
-  TWINFER_ASSIGN_OR_RETURN(const Container container, parse_container(kShareFormat, file));
+Result<ModelShare> parse_share_header(Bytes file_prefix) {
+  TWINFER_ASSIGN_OR_RETURN(const Container container, parse_container(kShareFormat, file_prefix));
   ModelShare share;
   TWINFER_ASSIGN_OR_RETURN(share.version, parse_version(std::string(view_as_text(container.header))));
-  const Bytes body = container.body;
-  if (body.size() < kBodyPrefixBytes || body[0] > 1 ||
-      compute_digest({body}) != share.version->share_digests[body[0]]) {
-    return make_error(ErrorCode::kDataLoss, "the model share is truncated or corrupt: its digest does not match");
+  if (container.body.size() < kBodyPrefixBytes || container.body[0] > 1) {
+    return make_digest_error();
   }
-  share.party = static_cast<Party>(body[0]);
+  share.party = static_cast<Party>(container.body[0]);
+  return share;
+}
+
+size_t get_share_parameter_bytes(const Program& program) {
+  return get_parameter_bytes(program, has_wide_weight_shares(program));
+}
+
+Result<ModelShare> parse_share(Bytes file) {
+  TWINFER_ASSIGN_OR_RETURN(ModelShare share, parse_share_header(file));
+  const Bytes body = parse_container(kShareFormat, file)->body;
+  if (compute_digest({body}) != share.version->share_digests[get_party_index(share.party)]) {
+    return make_digest_error();
+  }
   std::ranges::copy(body.subspan(1, share.salt.bytes.size()), share.salt.bytes.begin());
   const Program& program = share.version->manifest.program;
   TWINFER_ASSIGN_OR_RETURN(share.parameters,

@@ -29,4 +29,12 @@ Buffer serialize_share(const ModelShare& share);
 // Validates an untrusted share file, and checks its contents against the digest in its version's description.
 Result<ModelShare> parse_share(Bytes file);
 
+// What parse_share_header() needs of a file's beginning.
+inline constexpr size_t kMaxShareHeaderBytes = kMaxDescriptionBytes + 64;
+// Sets only `version` and `party`, and checks no digest.
+Result<ModelShare> parse_share_header(Bytes file_prefix);
+
+// The memory of one party's parameters.
+size_t get_share_parameter_bytes(const Program& program);
+
 }  // namespace twinfer::model

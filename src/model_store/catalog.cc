@@ -7,26 +7,31 @@
 
 namespace twinfer::model_store {
 
-Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare share, protocol::Mode mode,
-                                                               const PlanLimits& limits) {
-  TWINFER_ASSIGN_OR_RETURN(
-      auto plan, protocol::create_plan(share.version->manifest.program, mode, limits.max_byte_count, limits.link));
+Result<StoredModel> plan_version(std::shared_ptr<const model::ModelVersion> version, protocol::Mode mode,
+                                 const PlanLimits& limits) {
+  const model::Program& program = version->manifest.program;
+  TWINFER_ASSIGN_OR_RETURN(auto plan, protocol::create_plan(program, mode, limits.max_byte_count, limits.link));
   const size_t plan_bytes =
       plan->memory_bytes + pipeline::bound_graph_memory(*plan, limits.options, limits.max_byte_count);
   TWINFER_RETURN_IF_ERROR(protocol::check_plan_memory(plan_bytes, limits.max_byte_count));
-  auto party_model = std::make_shared<const protocol::PartyModel>(plan, std::move(share.parameters));
-  const StoredModel stored{.version = share.version,
-                           .plan = plan,
-                           .byte_count = plan->memory_bytes,
-                           .loaded_bytes = party_model->get_share_bytes() + plan_bytes - plan->memory_bytes,
-                           .max_schedule_bytes = limits.max_byte_count - plan_bytes};
-  return std::make_shared<const ServedModel>(ServedModel{stored, std::move(party_model)});
+  return StoredModel{.version = std::move(version),
+                     .plan = plan,
+                     .byte_count = plan->memory_bytes,
+                     .loaded_bytes = model::get_share_parameter_bytes(program) + plan_bytes - plan->memory_bytes,
+                     .max_schedule_bytes = limits.max_byte_count - plan_bytes};
 }
 
-std::shared_ptr<const StoredModel> create_stored_model(const std::shared_ptr<const ServedModel>& served,
+Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare share, protocol::Mode mode,
+                                                               const PlanLimits& limits) {
+  TWINFER_ASSIGN_OR_RETURN(const StoredModel planned, plan_version(share.version, mode, limits));
+  auto party_model = std::make_shared<const protocol::PartyModel>(planned.plan, std::move(share.parameters));
+  return std::make_shared<const ServedModel>(ServedModel{planned, std::move(party_model)});
+}
+
+std::shared_ptr<const StoredModel> create_stored_model(const StoredModel& planned,
                                                        const SupplyMeasurement& measure_supply) {
-  auto stored = std::make_shared<StoredModel>(static_cast<const StoredModel&>(*served));
-  stored->supply_memory = measure_supply(served);
+  auto stored = std::make_shared<StoredModel>(planned);
+  stored->supply_memory = measure_supply(planned);
   return stored;
 }
 

@@ -27,7 +27,7 @@ struct SupplyMemory {
   size_t minimum_bytes = 0;  // For one scan from an empty pool.
 };
 
-// A version whose share is complete and verified. Its weights are on the disk. Immutable.
+// A version whose share is complete. Its weights are on the disk, and each load verifies them. Immutable.
 struct StoredModel {
   std::shared_ptr<const model::ModelVersion> version;  // The id, the manifest and the serialized description.
   std::shared_ptr<const protocol::Plan> plan;
@@ -54,17 +54,19 @@ struct PlanLimits {
   LinkProfile link;
 };
 
-// Builds the plan and prepares the weights, which takes too long for an event loop.
+// Builds the plan, which takes too long for an event loop. Leaves `supply_memory` to create_stored_model().
+Result<StoredModel> plan_version(std::shared_ptr<const model::ModelVersion> version, protocol::Mode mode,
+                                 const PlanLimits& limits);
+// Also prepares the weights.
 Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare share, protocol::Mode mode,
                                                                const PlanLimits& limits = {});
 
 using StoredModels = std::vector<std::shared_ptr<const StoredModel>>;
 // Decides whether the last of the versions, which is being published, can be served beside the others.
 using ModelCheck = std::function<Status(const StoredModels&)>;
-using SupplyMeasurement = std::function<Result<SupplyMemory>(std::shared_ptr<const ServedModel>)>;
+using SupplyMeasurement = std::function<Result<SupplyMemory>(const StoredModel&)>;
 
-// Drops the weights.
-std::shared_ptr<const StoredModel> create_stored_model(const std::shared_ptr<const ServedModel>& served,
+std::shared_ptr<const StoredModel> create_stored_model(const StoredModel& planned,
                                                        const SupplyMeasurement& measure_supply);
 
 // Used on the server's event loop.

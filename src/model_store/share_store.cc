@@ -13,6 +13,8 @@ constexpr Duration kMaxChunkDelay = std::chrono::milliseconds(500);
 // Between the reads of a share file after an I/O failure. The delay doubles, since a failing read may stall the queue.
 constexpr Duration kMinRereadDelay = std::chrono::seconds(1);
 constexpr Duration kMaxRereadDelay = std::chrono::seconds(60);
+// Between the end of one share's verification and the start of the next, which leaves the queue to other operations.
+constexpr Duration kScrubInterval = std::chrono::seconds(1);
 
 wire::UploadProgress make_progress(size_t received_byte_count, bool is_stored) {
   wire::UploadProgress progress;
@@ -125,6 +127,17 @@ void ShareStore::verify_stored_share(ModelVersionId version_id) {
         }
         return Status();
       });
+}
+
+void ShareStore::schedule_scrub(std::optional<ModelVersionId> previous_id) {
+  const auto next = previous_id ? share_byte_counts_.upper_bound(*previous_id) : share_byte_counts_.begin();
+  if (next == share_byte_counts_.end()) {
+    return;
+  }
+  const auto verify_share = [this, version_id = next->first] {
+    load_weights(version_id, [this, version_id](const auto& /*weights*/) { schedule_scrub(version_id); });
+  };
+  loop_.post_after(kScrubInterval, lifetime_.bind_callback(verify_share));
 }
 
 std::shared_ptr<const ServedModel> ShareStore::find_loaded_model(ModelVersionId version_id) const {

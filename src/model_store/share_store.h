@@ -1,4 +1,4 @@
-// One server's model shares: uploads, copies and deletion. The catalog shows only verified and durable shares.
+// One server's model shares: uploads, copies and deletion. The catalog shows only complete and durable shares.
 #pragma once
 
 #include <map>
@@ -20,6 +20,8 @@ class ShareStore {
       : loop_(loop), queue_(queue), party_(party), catalog_(catalog), limits_(limits) {}
 
   void add_loaded_share(const LoadedShare& share);
+  // Verifies one stored share per second, in the order of the ids above `previous_id`.
+  void schedule_scrub(std::optional<ModelVersionId> previous_id = std::nullopt);
 
   // Reports how much of the share file, which has `byte_count` bytes, is already here. Verifies a stored file.
   void begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/worker_pool.h"
 #include "model/container.h"
 #include "model/digest.h"
 
@@ -35,6 +36,14 @@ Result<std::string> parse_owner_file(const std::string& file) {
   return parse_checksummed_file(kOwnerFormat, file);
 }
 
+Status check_share_identity(const model::ModelShare& share, const std::string& name, Party party) {
+  if (!name.starts_with(share.version->id.to_hex()) || share.party != party) {
+    return make_error(ErrorCode::kInvalidArgument, "{} holds the share of party {} of version {}; this is party {}",
+                      name, get_party_index(share.party), share.version->id.to_hex(), get_party_index(party));
+  }
+  return {};
+}
+
 Result<std::pair<model::ModelShare, size_t>> read_share_file(ModelDisk& disk, const std::string& name, Party party) {
   TWINFER_ASSIGN_OR_RETURN(std::string file, disk.read_file(name));
   Result<model::ModelShare> share = model::parse_share(model::view_as_bytes(file));
@@ -42,11 +51,52 @@ Result<std::pair<model::ModelShare, size_t>> read_share_file(ModelDisk& disk, co
   if (!share.is_ok()) {
     return share.get_error();
   }
-  if (!name.starts_with(share->version->id.to_hex()) || share->party != party) {
-    return make_error(ErrorCode::kInvalidArgument, "{} holds the share of party {} of version {}; this is party {}",
-                      name, get_party_index(share->party), share->version->id.to_hex(), get_party_index(party));
-  }
+  TWINFER_RETURN_IF_ERROR(check_share_identity(*share, name, party));
   return std::pair(*std::move(share), file.size());
+}
+
+struct ShareFile {
+  std::string name;
+  size_t byte_count = 0;
+  std::shared_ptr<const model::ModelVersion> version;
+};
+
+// The name's version id authenticates the header, and only the weights remain unverified.
+Result<ShareFile> read_share_header(ModelDisk& disk, const std::string& name, size_t byte_count, Party party) {
+  Buffer prefix(std::min(byte_count, model::kMaxShareHeaderBytes));
+  TWINFER_RETURN_IF_ERROR(disk.read_at(name, 0, prefix));
+  TWINFER_ASSIGN_OR_RETURN(const model::ModelShare share, model::parse_share_header(prefix));
+  TWINFER_RETURN_IF_ERROR(check_share_identity(share, name, party));
+  return ShareFile{name, byte_count, share.version};
+}
+
+Result<LoadedShare> plan_share(const ShareFile& file, const ModelStoreLimits& limits) {
+  TWINFER_ASSIGN_OR_RETURN(const StoredModel planned, plan_version(file.version, limits.mode, limits.plan));
+  return LoadedShare{create_stored_model(planned, limits.measure_supply), file.byte_count};
+}
+
+void log_unserved_share(const std::string& name, const Error& error) {
+  spdlog::error("not serving {} until it is copied or published again: {}", name, error.message);
+}
+
+std::vector<LoadedShare> plan_shares(const std::vector<ShareFile>& files, const ModelStoreLimits& limits) {
+  std::vector<LoadedShare> shares(files.size());
+  const auto plan_file = [&](size_t index) {
+    if (Result<LoadedShare> share = plan_share(files[index], limits); share.is_ok()) {
+      shares[index] = *std::move(share);
+    } else {
+      log_unserved_share(files[index].name, share.get_error());
+    }
+  };
+  if (limits.plans_in_parallel) {
+    run_in_parallel(files.size(), plan_file);
+  } else {
+    for (size_t index = 0; index < files.size(); ++index) {
+      plan_file(index);
+    }
+  }
+  std::erase_if(shares, [](const LoadedShare& share) { return share.model == nullptr; });
+  return shares;
 }
 
 // Ignores a file of another kind than a record, an owner or a ballot.
@@ -88,9 +138,8 @@ std::string encode_ballot_file(const wire::RegisterState& state) {
 }
 
 Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, const ModelStoreLimits& limits) {
-  TWINFER_ASSIGN_OR_RETURN(auto file, read_share_file(disk, name, party));
-  TWINFER_ASSIGN_OR_RETURN(const auto served, create_served_model(std::move(file.first), limits.mode, limits.plan));
-  return LoadedShare{create_stored_model(served, limits.measure_supply), file.second};
+  TWINFER_ASSIGN_OR_RETURN(const auto file, read_share_file(disk, name, party));
+  return plan_share({name, file.second, file.first.version}, limits);
 }
 
 Result<model::Parameters> read_share_parameters(ModelDisk& disk, ModelVersionId version_id, Party party) {
@@ -101,17 +150,19 @@ Result<model::Parameters> read_share_parameters(ModelDisk& disk, ModelVersionId 
 Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, const ModelStoreLimits& limits) {
   TWINFER_ASSIGN_OR_RETURN(const auto sizes, disk.list_files());
   StoreContents contents;
+  std::vector<ShareFile> share_files;
   for (const auto& [name, size] : sizes) {
     if (name.ends_with(".share")) {
-      if (Result<LoadedShare> share = load_share(disk, name, party, limits); share.is_ok()) {
-        contents.shares.push_back(*std::move(share));
+      if (Result<ShareFile> file = read_share_header(disk, name, size, party); file.is_ok()) {
+        share_files.push_back(*std::move(file));
       } else {
-        spdlog::error("not serving {} until it is copied or published again: {}", name, share.get_error().message);
+        log_unserved_share(name, file.get_error());
       }
     } else if (const Status status = read_metadata_file(disk, name, contents); !status.is_ok()) {
       spdlog::error("ignoring {}: {}", name, status.get_error().message);
     }
   }
+  contents.shares = plan_shares(share_files, limits);
   return contents;
 }
 

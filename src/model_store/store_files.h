@@ -34,7 +34,7 @@ struct StoreContents {
   std::map<std::string, wire::RegisterState> registers;  // By model name.
 };
 
-// Logs and skips each corrupt or unreadable file.
+// Logs and skips each corrupt or unreadable file. Of a share it reads only the header, so the caller must verify it.
 Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, const ModelStoreLimits& limits);
 
 // Returns the received bytes of one upload. Above `max_partial_count`, removes the partial files of abandoned uploads.

@@ -50,6 +50,11 @@ struct TiledModel {
 std::shared_ptr<const TiledModel> create_tiled_model(std::shared_ptr<const protocol::PartyModel> model,
                                                      const Options& options);
 
+// Without `model`, the result serves only for its memory bounds.
+std::shared_ptr<const TiledModel> create_tiled_model(const protocol::Plan& plan,
+                                                     std::shared_ptr<const protocol::PartyModel> model,
+                                                     const Options& options);
+
 // The engine's memory for a running job's state and messages, at either role.
 size_t get_job_memory_bytes(const JobDescription& description, const Options& options);
 

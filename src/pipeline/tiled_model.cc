@@ -44,8 +44,14 @@ std::vector<MemoryBound> compute_memory_bounds(const protocol::Plan& plan, const
 
 std::shared_ptr<const TiledModel> create_tiled_model(std::shared_ptr<const protocol::PartyModel> model,
                                                      const Options& options) {
-  TWINFER_CHECK(validate_options(options).is_ok());
   const protocol::Plan& plan = model->get_plan();
+  return create_tiled_model(plan, std::move(model), options);
+}
+
+std::shared_ptr<const TiledModel> create_tiled_model(const protocol::Plan& plan,
+                                                     std::shared_ptr<const protocol::PartyModel> model,
+                                                     const Options& options) {
+  TWINFER_CHECK(validate_options(options).is_ok());
   auto tiled = std::make_shared<TiledModel>();
   tiled->model = std::move(model);
   tiled->options = options;

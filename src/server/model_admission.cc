@@ -23,7 +23,8 @@ size_t get_source_memory_bytes(const config::ServerConfig& config, const pipelin
 model_store::SupplyMeasurement create_supply_measurement(const pipeline::Options& options,
                                                          const supply::GenerationParameters& parameters,
                                                          size_t worker_count) {
-  return [=](std::shared_ptr<const model_store::ServedModel> served) -> Result<model_store::SupplyMemory> {
+  return [=](const model_store::StoredModel& stored) -> Result<model_store::SupplyMemory> {
+    auto served = std::make_shared<const model_store::ServedModel>(model_store::ServedModel{stored, nullptr});
     TWINFER_ASSIGN_OR_RETURN(const auto model,
                              supply::create_supplied_model(std::move(served), options, parameters, worker_count));
     const auto& half_bytes = model->served->plan->cost.bundle_bytes;

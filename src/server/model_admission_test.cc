@@ -49,7 +49,7 @@ std::vector<model::Program> list_small_programs_with_large_plans() {
 
 std::shared_ptr<const model_store::StoredModel> store_model(
     const std::shared_ptr<const model_store::ServedModel>& served) {
-  return model_store::create_stored_model(served, create_supply_measurement({}, {}, 1));
+  return model_store::create_stored_model(*served, create_supply_measurement({}, {}, 1));
 }
 
 // 0 under a sanitizer, whose allocator is not glibc's.

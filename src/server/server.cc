@@ -52,6 +52,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                     config_.node.cluster.link},
            .measure_supply = create_supply_measurement(get_pipeline_options(config_), resources.generation_parameters,
                                                        resources.workers.get_thread_count()),
+           .plans_in_parallel = resources.plans_in_parallel,
            .check_model = create_model_check(config_, get_pipeline_options(config_), resources.generation_parameters),
            .get_transfer_bytes_per_s =
                [this] {
@@ -90,7 +91,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
       usage_recorder_(
-          resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
+          resources.loop, resources.usage_executor, resources.usage_store, config_.location.party,
           usage::compute_pair_id(config_.node.cluster.pairs.at(config_.location.pair_index).servers[0].identity.name,
                                  config_.node.cluster.pairs.at(config_.location.pair_index).servers[1].identity.name)),
       client_service_(

@@ -17,9 +17,10 @@ namespace twinfer::server {
 struct ServerResources {
   EventLoop& loop;
   Executor& workers;
-  // Tasks on these two block on the disk. They are separate so that a model's upload delays no admission.
+  // Tasks on these three block on the disk. They are separate so that reading a share delays no admission or count.
   Executor& ledger_executor;
   Executor& model_executor;
+  Executor& usage_executor;
   RandomSource& random;
   transport::Network& network;
   const identity::SignatureVerifier& verifier;
@@ -28,7 +29,8 @@ struct ServerResources {
   std::shared_ptr<model_store::ModelDisk> model_disk;
   std::shared_ptr<model_store::ModelDisk> failed_check_directory;
   supply::GenerationParameters generation_parameters;
-  std::shared_ptr<usage::CounterStore> usage_store;  // Used on `model_executor`. Null keeps no counts.
+  std::shared_ptr<usage::CounterStore> usage_store;  // Used on `usage_executor`. Null keeps no counts.
+  bool plans_in_parallel = false;                    // See ModelStoreLimits. Simulations use no threads.
 };
 
 // Created, used and destroyed on the loop's thread.

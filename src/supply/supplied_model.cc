@@ -6,8 +6,8 @@ Result<std::shared_ptr<const SuppliedModel>> create_supplied_model(
     std::shared_ptr<const model_store::ServedModel> served, const pipeline::Options& options,
     const GenerationParameters& parameters, size_t worker_count) {
   SuppliedModel model{.served = std::move(served)};
-  model.tiled = pipeline::create_tiled_model(model.served->party_model, options);
   const protocol::Plan& plan = *model.served->plan;
+  model.tiled = pipeline::create_tiled_model(plan, model.served->party_model, options);
   if (plan.mode == protocol::Mode::kDealer) {
     model.cost.bundle_transfer_bytes = plan.cost.dealer_bytes;
   } else {

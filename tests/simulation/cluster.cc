@@ -81,6 +81,7 @@ void Cluster::start_server(size_t index) {
                     .workers = process.workers,
                     .ledger_executor = process.ledger_executor,
                     .model_executor = process.model_executor,
+                    .usage_executor = process.model_executor,
                     .random = process.random,
                     .network = process.network,
                     .verifier = verifier_,

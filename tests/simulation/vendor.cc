@@ -65,7 +65,7 @@ bool Vendor::exceeds_memory_limit(const model::CompiledModel& model) const {
                                                           server::get_mode(server_config_.node.cluster),
                                                           {options, SIZE_MAX, server_config_.node.cluster.link});
     models.push_back(model_store::create_stored_model(
-        served, server::create_supply_measurement(options, parameters, scenario_.worker_thread_count)));
+        *served, server::create_supply_measurement(options, parameters, scenario_.worker_thread_count)));
   }
   return !server::create_model_check(server_config_, options, parameters)(models).is_ok();
 }

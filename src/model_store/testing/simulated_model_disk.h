@@ -26,6 +26,9 @@ class SimulatedModelDisk final : public ModelDisk {
     return files[name];
   }
   Status read_at(const std::string& name, size_t offset, MutableBytes output) override {
+    if (name == unreadable_name) {
+      return make_error(ErrorCode::kIoFailure, "cannot read {}", name);
+    }
     if (!files.contains(name) || offset + output.size() > files[name].size()) {
       return make_error(ErrorCode::kDataLoss, "{} is missing or truncated", name);
     }

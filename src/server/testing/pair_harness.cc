@@ -59,6 +59,7 @@ void PairHarness::start_server(Party party) {
                                                 .workers = process.workers,
                                                 .ledger_executor = process.ledger_executor,
                                                 .model_executor = process.model_executor,
+                                                .usage_executor = process.model_executor,
                                                 .random = random_,
                                                 .network = *process.network,
                                                 .verifier = verifier_,
@@ -92,7 +93,7 @@ ModelVersionId PairHarness::publish_model(const model::CompiledModel& model) {
     std::string file(model::view_as_text(model::serialize_share(shares[index])));
     const auto served = *model_store::create_served_model(std::move(shares[index]), get_mode(cluster_));
     shares_[index].push_back(
-        {model_store::create_stored_model(served, create_supply_measurement({}, get_test_generation_parameters(), 1)),
+        {model_store::create_stored_model(*served, create_supply_measurement({}, get_test_generation_parameters(), 1)),
          std::move(file)});
     if (servers_[index] != nullptr) {
       fill_catalog(party);
