@@ -1,4 +1,4 @@
-"""Prints a trace for `twinfer load --trace`: Poisson studies of one to three scans, from 40 Zipf hospitals.
+"""Prints a trace for `twinfer load --trace`: Poisson studies of one to three scans, from Zipf hospitals.
 
 The scans of a study arrive at the same time. Each further --rate starts a further step of --duration-s.
 Example: scripts/bench fleet/create_trace.py --rate 20 --duration-s 600 --seed 1 > trace.jsonl
@@ -31,13 +31,16 @@ def main() -> None:
     parser.add_argument("--max-study-scan-count", type=int, default=3)
     parser.add_argument("--flood-rate", type=float, default=0, help="scans per second from --flood-hospital")
     parser.add_argument("--flood-hospital", type=int, help="takes no part of --rate")
+    parser.add_argument("--hospital-count", type=int, default=HOSPITAL_COUNT)
+    parser.add_argument("--shard-count", type=int, default=1, help="divides the hospitals among that many traces")
+    parser.add_argument("--shard-index", type=int, default=0, help="all shards need equal other arguments")
     parser.add_argument("--model", default="chest")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     if options.flood_rate and options.flood_hospital is None:
         parser.error("--flood-rate requires --flood-hospital")
     generator = random.Random(options.seed)
-    hospitals = [hospital for hospital in range(HOSPITAL_COUNT) if hospital != options.flood_hospital]
+    hospitals = [hospital for hospital in range(options.hospital_count) if hospital != options.flood_hospital]
     arrivals: list[tuple[float, int]] = []
     for step_index, rate in enumerate(options.rate):
         start_s = step_index * options.duration_s
@@ -45,7 +48,9 @@ def main() -> None:
         if options.flood_rate:
             arrivals += draw_arrivals(generator, options.flood_rate, start_s, options, [options.flood_hospital])
     for scan_index, (time_s, hospital) in enumerate(sorted(arrivals)):
-        print(json.dumps({"time_s": time_s, "hospital": hospital, "scan_index": scan_index, "model": options.model}))
+        if hospital % options.shard_count == options.shard_index:
+            line = {"time_s": time_s, "hospital": hospital, "scan_index": scan_index, "model": options.model}
+            print(json.dumps(line))
 
 
 if __name__ == "__main__":

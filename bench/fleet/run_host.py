@@ -19,6 +19,7 @@ from harness.programs import DEFAULT_BINARY
 SAMPLE_INTERVAL_S = 2
 METRIC_NAMES = (
     "pool_bundle_count",
+    "pool_triple_count",
     "running_scan_count",
     "succeeded_attempts_total",
     "refused_attempts_total",
