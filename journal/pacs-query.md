@@ -66,6 +66,22 @@ corrected from `4711` to `Ж4711` got its report under `4711`. And `Иванов
 Of the first 22 cases in `tests/test_orthanc_character_sets.py`, 14 failed before this change. It adds one query for the ID, up to two for an issuer, and
 one for each updated text. Their time was not measured, and the figures below are for two queries.
 
+## Corrected views
+
+The restore witnesses were deleted on the assumption that the query covers every correction. A review of the tests (a model) showed one that it missed: an
+image is corrected to a lateral view, with the same UIDs and patient, and then a snapshot with the tombstone file is restored without `spool mark-restored`.
+Release 0.2.1 held that report, and the first query let it pass. A copy of a running spool and a replay of the history gave the same result.
+
+| Option | Result |
+|---|---|
+| Bring back the witnesses | 305 lines, and they missed the last second, restarted servers and an outage. They never saw a correction that only the PACS has |
+| Require the tombstone file on another volume | A machine's snapshot has all volumes |
+| Wait unless the PACS returns the image's own View Position | The key is optional, and an AP image that becomes PA keeps its score |
+| **Ask for View Position, and apply the model's list to the answer** | Chosen. It is the eligibility rule, on the authority's value, and needs no further query |
+| Retrieve the image and compare it | Exact, also for pixels, but it needs C-GET and doubles the PACS's traffic |
+
+A PACS that does not return the key, or ignores rejection notes, still gives no evidence. After the restore of every copy, that history equals a correct one.
+
 ## Cost
 
 The design study measured 11 ms for both queries with 1,000 studies in Orthanc, and 100 ms unless Orthanc runs with `TCP_NODELAY=1`.

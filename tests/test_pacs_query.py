@@ -59,6 +59,8 @@ def test_late_image_gets_its_report_without_a_person(gateway):
         ({"IssuerOfPatientID": "EAST"}, {"IssuerOfPatientID": "WEST"}, "another Issuer"),
         ({"PatientID": ""}, {"PatientName": "Birch^Bob"}, "another name or birth date"),
         ({"PatientID": ""}, {"PatientBirthDate": "19800202"}, "another name or birth date"),
+        ({}, {"ViewPosition": "LL"}, "View Position that the model excludes"),
+        ({"ViewPosition": "", "SeriesDescription": "CHEST PA"}, {"ViewPosition": "RLD"}, "View Position"),
     ],
 )
 def test_correction_that_only_the_pacs_knows_stops_the_report(gateway, attributes, correction, cause):
@@ -66,6 +68,13 @@ def test_correction_that_only_the_pacs_knows_stops_the_report(gateway, attribute
     gateway.pacs.index.add_instances(change_scan(scan, **correction))
     gateway.store_scans([scan])
     assert cause in gateway.wait_for_deferral(scan)
+
+
+@pytest.mark.parametrize("view_position", ["AP", "PA", "", "UNKNOWN"])
+def test_view_that_the_pacs_does_not_exclude_gets_its_report(gateway, view_position):
+    gateway.pacs.index.add_instances(change_scan(scan := create_scan(), ViewPosition=view_position))
+    gateway.store_scans([scan])
+    gateway.pacs.wait_for_report(scan)
 
 
 def test_study_under_two_patients_gets_its_report_once_it_has_one(gateway):

@@ -342,13 +342,14 @@ def run_unready_gateway(gateway):
             process.kill()
 
 
-def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway):
+@pytest.mark.parametrize("correction", [{"PatientID": "RIGHT"}, {"ViewPosition": "LL"}], ids=["patient", "view"])
+def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway, correction):
     scan, gateway.cluster.database_url = create_scan(PatientID="WRONG"), None
     gateway.store_scans([scan])
     gateway.cluster.kill_node("gateway0")
     restore_snapshot = take_snapshot(gateway)
     gateway.cluster.restart_node("gateway0")
-    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    assert store_scan(gateway, change_scan(scan, **correction)) == (200 if "PatientID" in correction else 202)
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     gateway.tombstone_file.unlink()  # It then equals a restart, so only the PACS knows the correction.

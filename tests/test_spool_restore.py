@@ -161,13 +161,15 @@ def test_replayed_history_sends_no_report_that_its_correction_withdrew(gateway, 
     assert deliver_reports(gateway) == []
 
 
+@pytest.mark.parametrize("correction", [{"PatientID": "RIGHT"}, {"ViewPosition": "LL"}], ids=["patient", "view"])
 @pytest.mark.parametrize("command", [None, "recover", "move", "rename"])
-def test_recent_copy_of_a_running_spool_sends_no_replayed_report(gateway, tmp_path, request, command):
+def test_recent_copy_of_a_running_spool_sends_no_replayed_report(gateway, tmp_path, request, command, correction):
     gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
     time.sleep(0.5)
     backup_directory = shutil.copytree(gateway.data_directory, tmp_path / "backup")
     gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
-    gateway.store_scans([wrong := create_scan(PatientID="WRONG"), change_scan(wrong, PatientID="RIGHT")])
+    gateway.store_scans([wrong := create_scan(PatientID="WRONG")])
+    assert send_scan(gateway, change_scan(wrong, **correction)) == (SUCCESS if "PatientID" in correction else SKIPPED)
     stop_gateway(gateway)
     shutil.rmtree(gateway.data_directory)
     backup_directory.rename(gateway.data_directory)

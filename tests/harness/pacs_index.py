@@ -24,6 +24,7 @@ PACS_CONTEXTS = [*pynetdicom.StoragePresentationContexts, QUERY_CONTEXT]
 UID_KEYWORDS = ["StudyInstanceUID", "SeriesInstanceUID", "SOPInstanceUID"]
 PATIENT_KEYWORDS = ["PatientID", "IssuerOfPatientID", "PatientName", "PatientBirthDate", "PatientSex"]
 STUDY_KEYWORDS = [*PATIENT_KEYWORDS, "AccessionNumber", "SpecificCharacterSet"]
+IMAGE_KEYWORDS = ["Modality", "SOPClassUID", "ViewPosition"]
 LEVELS = ["STUDY", "SERIES", "IMAGE"]
 REJECTION_CODES = {"113001", "113037", "113038", "113039"}
 
@@ -97,9 +98,7 @@ class PacsIndex:
         with self.lock:
             for instance in instances:
                 self.remove_instances(instance)
-                entry = copy_attributes(
-                    instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, "SOPClassUID", "Modality", "Manufacturer"]
-                )
+                entry = copy_attributes(instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, *IMAGE_KEYWORDS, "Manufacturer"])
                 self.instances[entry.SOPInstanceUID] = entry
                 self.studies[entry.StudyInstanceUID][entry.SOPInstanceUID] = entry
                 self.rejected_uids.update(list_rejected_uids(instance))
@@ -155,7 +154,7 @@ class PacsIndex:
     def find_matches(self, query: Dataset) -> list[Dataset]:
         uid_keywords = UID_KEYWORDS[: LEVELS.index(query.QueryRetrieveLevel) + 1]
         is_study_level = query.QueryRetrieveLevel == "STUDY"
-        supported_keywords = uid_keywords + (STUDY_KEYWORDS if is_study_level else ["Modality", "SOPClassUID"])
+        supported_keywords = uid_keywords + (STUDY_KEYWORDS if is_study_level else IMAGE_KEYWORDS)
         keywords = [keyword for keyword in supported_keywords if keyword in query or keyword == "SpecificCharacterSet"]
         matching_keywords = [keyword for keyword in keywords if keyword != "SpecificCharacterSet"]
         matches: dict[object, Dataset] = {}

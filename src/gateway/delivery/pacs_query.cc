@@ -10,6 +10,7 @@
 #include "gateway/rendering/instance_header.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/character_set.h"
+#include "imaging/dicom/views.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -245,15 +246,58 @@ size_t count_distinct_patients(const QueryMatches& studies) {
   return patients.size();
 }
 
+// Returns the matches in the first series that has the instance.
+Result<QueryMatches> find_instances(PacsClient& client, const InstanceUids& uids, const QueryKeys& return_keys,
+                                    std::chrono::seconds timeout) {
+  if (uids.study_instance_uid.empty() || uids.sop_instance_uid.empty()) {  // An empty key would match every instance.
+    return Error{ErrorCode::kInvalidArgument, "the spool lacks the image's Study or SOP Instance UID"};
+  }
+  QueryKeys keys = {{DCM_StudyInstanceUID, uids.study_instance_uid}, {DCM_SeriesInstanceUID, uids.series_instance_uid}};
+  std::vector<std::string> series_uids = {uids.series_instance_uid};
+  if (uids.series_instance_uid.empty()) {
+    TWINFER_ASSIGN_OR_RETURN(const QueryMatches series, query_pacs(client, "SERIES", keys, timeout));
+    series_uids.clear();
+    for (const std::unique_ptr<DcmDataset>& match : series) {
+      series_uids.push_back(imaging::get_string(*match, DCM_SeriesInstanceUID));
+    }
+  }
+  keys.emplace_back(DCM_SOPInstanceUID, uids.sop_instance_uid);
+  keys.insert(keys.end(), return_keys.begin(), return_keys.end());
+  for (const std::string& series_uid : series_uids) {
+    keys[1].second = series_uid;
+    TWINFER_ASSIGN_OR_RETURN(QueryMatches instances, query_pacs(client, "IMAGE", keys, timeout));
+    if (!instances.empty()) {
+      return instances;
+    }
+  }
+  return QueryMatches();
+}
+
+// Whether the PACS has corrected the View Position of `source` to a view outside `views`. The key is optional for an
+// SCP.
+bool has_excluded_view(DcmDataset& instance, const imaging::DicomAttributes& source, const imaging::TermSet& views) {
+  const imaging::DicomAttributes answer = {.view_position = imaging::get_string(instance, DCM_ViewPosition)};
+  return answer.view_position != source.view_position && !views.contains(imaging::kAnyTerm) &&
+         imaging::find_view_problem(answer, views, "", /*allows_absence=*/true).has_value();
+}
+
+// `views` applies only with `source`.
 Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::ImageIdentifiers& image,
-                                           const imaging::DicomAttributes* source, std::chrono::seconds timeout) {
+                                           const imaging::DicomAttributes* source, const imaging::TermSet& views,
+                                           std::chrono::seconds timeout) {
   ImageVerdict verdict = {ImageState::kAbsent, "the PACS does not have the image in its study"};
   TWINFER_ASSIGN_OR_RETURN(
-      verdict.has_image,
-      has_instance(client, {image.study_instance_uid(), image.series_instance_uid(), image.sop_instance_uid()},
-                   timeout));
+      const QueryMatches instances,
+      find_instances(client, {image.study_instance_uid(), image.series_instance_uid(), image.sop_instance_uid()},
+                     source ? QueryKeys{{DCM_ViewPosition, ""}} : QueryKeys(), timeout));
+  verdict.has_image = !instances.empty();
   if (!verdict.has_image) {
     return verdict;
+  }
+  if (source &&
+      std::ranges::any_of(instances, [&](const auto& match) { return has_excluded_view(*match, *source, views); })) {
+    return ImageVerdict{ImageState::kConflicting, "the PACS has the image with a View Position that the model excludes",
+                        true};
   }
   QueryKeys keys = {
       {DCM_StudyInstanceUID, image.study_instance_uid()}, {DCM_PatientID, ""}, {DCM_IssuerOfPatientID, ""}};
@@ -306,35 +350,17 @@ Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const Que
 }
 
 Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chrono::seconds timeout) {
-  if (uids.study_instance_uid.empty() || uids.sop_instance_uid.empty()) {  // An empty key would match every instance.
-    return Error{ErrorCode::kInvalidArgument, "the spool lacks the image's Study or SOP Instance UID"};
-  }
-  QueryKeys keys = {{DCM_StudyInstanceUID, uids.study_instance_uid}, {DCM_SeriesInstanceUID, uids.series_instance_uid}};
-  std::vector<std::string> series_uids = {uids.series_instance_uid};
-  if (uids.series_instance_uid.empty()) {
-    TWINFER_ASSIGN_OR_RETURN(const QueryMatches series, query_pacs(client, "SERIES", keys, timeout));
-    series_uids.clear();
-    for (const std::unique_ptr<DcmDataset>& match : series) {
-      series_uids.push_back(imaging::get_string(*match, DCM_SeriesInstanceUID));
-    }
-  }
-  keys.emplace_back(DCM_SOPInstanceUID, uids.sop_instance_uid);
-  for (const std::string& series_uid : series_uids) {
-    keys[1].second = series_uid;
-    TWINFER_ASSIGN_OR_RETURN(const QueryMatches instances, query_pacs(client, "IMAGE", keys, timeout));
-    if (!instances.empty()) {
-      return true;
-    }
-  }
-  return false;
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches instances, find_instances(client, uids, {}, timeout));
+  return !instances.empty();
 }
 
 ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, std::chrono::seconds timeout) {
-  return get_verdict(query_image_and_study(client, image, nullptr, timeout));
+  return get_verdict(query_image_and_study(client, image, nullptr, {}, timeout));
 }
 
-ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, std::chrono::seconds timeout) {
-  return get_verdict(query_image_and_study(client, get_image_identifiers(image), &image, timeout));
+ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, const imaging::TermSet& views,
+                          std::chrono::seconds timeout) {
+  return get_verdict(query_image_and_study(client, get_image_identifiers(image), &image, views, timeout));
 }
 
 Status copy_patient_attributes(DcmDataset& study, DcmDataset& instance) {

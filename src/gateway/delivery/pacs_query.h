@@ -4,6 +4,7 @@
 
 #include "gateway/delivery/pacs_client.h"
 #include "imaging/dicom_attributes.h"
+#include "imaging/eligibility.h"
 #include "spool.pb.h"
 
 namespace twinfer::gateway {
@@ -17,7 +18,7 @@ struct InstanceUids {
 enum class ImageState : uint8_t {
   kPresent,      // The study has the image, and is under the image's patient only.
   kAbsent,       // The PACS lacks the image in that study.
-  kConflicting,  // The study has the image, but is under another patient, or under several.
+  kConflicting,  // The study has the image, but is under another patient or several; or its view differs.
   kFailed,       // The PACS has given no complete answer.
 };
 
@@ -45,9 +46,11 @@ Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chr
 // the answer is in UTF-8, further STUDY queries let the PACS compare the patient's identifiers.
 ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, std::chrono::seconds timeout);
 
-// Also lets the PACS compare the name of a patient without an ID. With kPresent, the match has the patient's name,
-// birth date and sex and the accession number only where they are confirmed updates of `image`.
-ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, std::chrono::seconds timeout);
+// Also lets the PACS compare the name of a patient without an ID, and asks whether it has corrected the image's View
+// Position to one outside `views`, which is kConflicting without `studies`. With kPresent, the match has the patient's
+// name, birth date and sex and the accession number only where they are confirmed updates of `image`.
+ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, const imaging::TermSet& views,
+                          std::chrono::seconds timeout);
 
 // Gives `instance` the updates in `study`, which is the match of the preceding function, so that it reverts none in the
 // PACS, and the PACS's padding of the Patient ID. Converts `instance` to UTF-8 if a new value needs that.

@@ -224,7 +224,8 @@ Status ReportSender::deliver_report(PacsClient& association, const LeasedReport&
   Status status = subject.is_ok() ? Status() : subject.get_error();
   std::unique_ptr<DcmDataset> study;
   if (status.is_ok() && !report.skips_query) {
-    ImageVerdict verdict = verify_image(association, subject->source, get_response_timeout(report));
+    ImageVerdict verdict = verify_image(association, subject->source, report.record.version->manifest.eligibility.views,
+                                        get_response_timeout(report));
     if (verdict.state != ImageState::kPresent) {
       return defer_report(report, verdict);
     }
