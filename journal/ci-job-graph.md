@@ -29,7 +29,11 @@ other tests used up to 10 cores. A fresh clone has not been timed.
 | Ninja pools | Not built. A pool counts jobs, so one pytest session with 20 workers would weigh as much as one unit test |
 | One nested CTest per preset | Not built. Each has a fixed share of the cores, which idle once it ends |
 | Builds and tests in one CTest run | Not built. CTest lists a test's command only after the build, and the throughput tests need a barrier anyway |
-| **Phases, each one CTest run of generated jobs** | Chosen: configure, build, throughput tests, and everything else |
+| **Phases, each one CTest run of generated jobs** | Chosen: configure, build, throughput tests, the other multi-process tests, and everything else |
+
+At first the multi-process tests shared their phase with the sanitizers, which kept all 32 cores busy. Two runs then failed in one test each, on commits that had
+passed before. In the second, a gateway needed 3.5 s to restart. Both tests were wrong, but 3,200 tests with real timeouts
+will have more such errors. So CI gives them their own phase, and we [search for those errors](timing-in-tests.md) under a heavier load than CI's.
 
 `scripts/jobs` reads each preset's tests from CTest, and writes them into one test file with `PROCESSORS`, a memory resource, and `COST` from `tests/durations.json`.
 pytest, the fuzz targets and the linters are further jobs there. `harness/scheduling.py` orders pytest's own tests by the same file.

@@ -4,7 +4,7 @@ import argparse
 import os
 import sys
 
-from jobs.graph import REPOSITORY, Runner
+from jobs.graph import REPOSITORY, Job, Runner
 from jobs.report import report_run
 from jobs.stages import Stages, create_configure_job
 
@@ -23,6 +23,13 @@ STAGE_GROUPS = {
     "release": [stage for stage, (preset, _) in STAGES.items() if preset == "release"],
     "all": list(STAGES),
 }
+PHASES = ("throughput", "processes", "tests")
+
+
+def select_phase(job: Job) -> str:
+    if job.name == "throughput/pytest":
+        return "throughput"
+    return "processes" if job.name.endswith("/pytest") else "tests"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -63,11 +70,11 @@ def main() -> int:
     if not arguments.build_only:
         # After a failed build, a preset's executables may be missing or outdated.
         stages = [stage for stage in arguments.stages if f"build/{STAGES[stage][0]}" in passed_jobs]
-        # Even at the lowest priority, other jobs starve these tests on a virtual machine with a CPU time limit.
-        if "throughput" in stages:
-            stages.remove("throughput")
-            runner.run_phase("throughput", factory.list_test_jobs("throughput"))
-        runner.run_phase("tests", [job for stage in stages for job in factory.list_test_jobs(stage)])
+        jobs = [job for stage in stages for job in factory.list_test_jobs(stage)]
+        # Multi-process tests have timeouts in real time. Even at the lowest priority, other jobs delay them on a
+        # virtual machine with a CPU time limit.
+        for phase in PHASES:
+            runner.run_phase(phase, [job for job in jobs if select_phase(job) == phase])
     return report_run(runner)
 
 

@@ -1,7 +1,7 @@
 find_package(prometheus-cpp CONFIG REQUIRED)
 find_package(simdjson REQUIRED)
 find_package(ZLIB REQUIRED)
-twinfer_add_module(gateway
+twinfer_add_module(gateway SHARD_COUNT 4
                    LIBRARIES twinfer_client twinfer_storage nlohmann_json::nlohmann_json
                              prometheus-cpp::core absl::strings dcmnet dcmsr dcmtls
                    TEST_LIBRARIES twinfer_client_testing)
