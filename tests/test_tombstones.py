@@ -68,7 +68,6 @@ def test_erased_image_is_refused_until_its_lift_also_after_a_restore(gateway):
     assert send_scan(gateway, scan) == SKIPPED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion keeps the UIDs of its last 33 images")
 def test_all_images_of_a_large_excluded_study_stay_erased(gateway):
     first_scan = create_scan(PatientID="ERASED", BodyPartExamined="KNEE")
     scans = [change_scan(first_scan, SOPInstanceUID=f"1.2.3.{number}") for number in range(1, 35)]
@@ -77,6 +76,12 @@ def test_all_images_of_a_large_excluded_study_stay_erased(gateway):
     gateway.run_requests_command("erase", "--patient-id", "ERASED")
     send_scan(gateway, scans[0])
     assert count_matches(gateway, "ERASED") == 0
+
+    eligible_scans = [change_scan(scans[index], BodyPartExamined="CHEST") for index in (0, -1)]
+    for scan, uid in zip(eligible_scans[::-1], [scans[-1].SOPInstanceUID, first_scan.StudyInstanceUID], strict=True):
+        assert send_scan(gateway, scan) == SKIPPED
+        gateway.run_requests_command("lift", "--patient-id", "ERASED", "--instance-uid", uid)
+        assert send_scan(gateway, scan) == 0
 
 
 def test_erased_copy_holds_the_report_of_its_correction_and_does_not_withdraw_it(gateway):

@@ -37,9 +37,7 @@ struct AdmissionAttempt {
   std::optional<std::vector<Queue>> queues;  // Before this attempt's insertions.
 
   const wire::ImageIdentifiers& get_image() const { return first_request.origin.identifiers(); }
-  Status check_erasure() const {
-    return transaction.get_tombstones().check_image(get_image().patient_id(), get_image().sop_instance_uid());
-  }
+  Status check_erasure() const { return transaction.get_tombstones().check_image(get_image()); }
   ImageEvent create_event(const ResendKey& key) const {
     return {key, get_image(), inputs, order, check_change_order(transaction, get_image(), key.key_digest, order)};
   }

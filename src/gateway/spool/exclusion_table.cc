@@ -59,6 +59,13 @@ void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclus
 
 }  // namespace
 
+bool may_omit_images(const wire::Exclusion& exclusion) {
+  const int earlier_count = exclusion.earlier_sop_instance_uids_size();
+  const bool is_format3 = !exclusion.has_is_temporary();  // It kept only the last UID.
+  return (is_format3 || earlier_count == kMaxEarlierImageCount) &&
+         exclusion.submission_count() > uint64_t(earlier_count) + 1;
+}
+
 void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
   const std::string id = compute_exclusion_id(transaction, exclusion);
   const std::optional<wire::Exclusion> previous = load_exclusions(transaction, std::span(&id, 1))[0];

@@ -7,6 +7,9 @@ namespace twinfer::gateway {
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
 
+// Whether list_excluded_uids() may lack the UID of one of its submissions.
+bool may_omit_images(const wire::Exclusion& exclusion);
+
 // Adds it to the stored one. Without a count, it is one submission at the present time. A concurrent transaction must
 // have locked its patient and study.
 void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);

@@ -14,6 +14,11 @@ std::string compute_identifier_digest(Transaction& transaction, IdentifierKind k
   return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
 }
 
+std::string compute_selection_id(Transaction& transaction, const std::string& identifier_digest,
+                                 const std::optional<std::string>& issuer) {
+  return transaction.get_key().compute_keyed_digest("selection:" + identifier_digest + (issuer ? ":" + *issuer : ""));
+}
+
 std::string compute_mark_digest(Transaction& transaction, RecheckMark mark) {
   return compute_identifier_digest(transaction, IdentifierKind::kRecheckMark, std::to_string(int(mark)));
 }

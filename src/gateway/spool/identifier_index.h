@@ -26,6 +26,9 @@ bool has_mark(const wire::RecheckState& state, RecheckMark mark);
 
 // The key of a row.
 std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value);
+// The id of an ERASED_SELECTION. `issuer` is normalized, and absent if the selection has every issuer.
+std::string compute_selection_id(Transaction& transaction, const std::string& identifier_digest,
+                                 const std::optional<std::string>& issuer);
 std::string compute_mark_digest(Transaction& transaction, RecheckMark mark);
 
 // `id` is that of a request or of an exclusion. An empty `value` gets no row.

@@ -278,6 +278,17 @@ TombstoneBatch create_exclusion_erasure(SpoolDatabase& database, const std::stri
   return batch;
 }
 
+// `value` is a stored form of the selector's value.
+wire::Tombstone create_selection_erasure(Transaction& transaction, const RequestSelector& selector,
+                                         const std::string& value) {
+  const std::string digest = compute_identifier_digest(transaction, selector.kind, value);
+  wire::Tombstone tombstone =
+      create_tombstone(wire::Tombstone::ERASED_SELECTION, compute_selection_id(transaction, digest, selector.issuer),
+                       transaction.get_state().database_time_us());
+  tombstone.set_cause(digest);
+  return tombstone;
+}
+
 }  // namespace
 
 std::vector<RequestId> SearchResult::list_request_ids() const {
@@ -335,6 +346,9 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
     std::vector<std::string> ids;
     do {
       TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+        if (!selects_id && ids.empty()) {
+          result.selection_tombstones.push_back(create_selection_erasure(transaction, selector, value));
+        }
         ids = selects_id
                   ? std::vector{value}
                   : list_indexed_ids(transaction, selector.kind, value, ids.empty() ? "" : ids.back(), kBatchSize);
@@ -398,10 +412,12 @@ Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult match
 }
 
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches) {
-  std::vector<TombstoneBatch> exclusion_batches;
-  exclusion_batches.reserve(matches.exclusions.size());
+  std::vector<TombstoneBatch> further_batches;
   for (const auto& [id, exclusion] : matches.exclusions) {
-    exclusion_batches.push_back(create_exclusion_erasure(database, id, exclusion));
+    further_batches.push_back(create_exclusion_erasure(database, id, exclusion));
+  }
+  if (!matches.selection_tombstones.empty()) {
+    further_batches.push_back(std::exchange(matches.selection_tombstones, {}));
   }
   // After a failed read, the tombstones must still reach the file.
   const Result<std::map<RequestId, std::string>> study_digests = compute_study_digests(database, matches);
@@ -415,7 +431,7 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
     }
   };
   // Oldest first, since a repeated search reaches a superseded request only through its successor.
-  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, add_erasure, exclusion_batches));
+  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, add_erasure, further_batches));
   TWINFER_RETURN_IF_ERROR(database.erase_stale_copies());
   return matches;
 }
@@ -424,7 +440,7 @@ Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selecto
                          const std::function<void(const SearchResult&)>& observe_matches) {
   TWINFER_ASSIGN_OR_RETURN(SearchResult copies, find_requests(database, selector));
   const auto is_accepted = [&](const wire::ImageIdentifiers& image) {
-    return database.get_tombstones().check_image(image.patient_id(), image.sop_instance_uid()).is_ok();
+    return database.get_tombstones().check_image(image).is_ok();
   };
   std::erase_if(copies.requests, [&](const FoundRequest& request) {
     return !request.is_selected || is_accepted(request.stored.origin().identifiers());
@@ -433,6 +449,7 @@ Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selecto
   if (copies.requests.empty() && copies.exclusions.empty()) {
     return {};
   }
+  copies.selection_tombstones.clear();  // This search has also found new images, which stay.
   observe_matches(copies);
   TWINFER_ASSIGN_OR_RETURN(copies, erase_requests(database, std::move(copies)));
   std::ranges::move(copies.requests, std::back_inserter(erased.requests));

@@ -36,6 +36,8 @@ struct SearchResult {
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
   std::string report_outage;
   uint64_t clock_us = 0;  // Of the search.
+  // The ERASED_SELECTION of each searched form, which an erasure adds. Empty if a request id is selected.
+  std::vector<wire::Tombstone> selection_tombstones;
   // Other patients' requests with a match's study, SOP instance UID or input. Those may be the right patients, so they
   // are kept.
   std::set<RequestId> kept_copy_ids;

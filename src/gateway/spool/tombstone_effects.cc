@@ -1,8 +1,11 @@
 #include "gateway/spool/tombstone_effects.h"
 
+#include "gateway/core/image_identifiers.h"
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/tombstone_file.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -36,11 +39,56 @@ bool names_request(const wire::Tombstone& tombstone) {
          kind == wire::Tombstone::DROPPED_REPORT || kind == wire::Tombstone::OUTDATED_REPORT;
 }
 
+void append_selected_erasures(Transaction& transaction, const wire::Tombstone& selection,
+                              std::vector<wire::Tombstone>& erasures) {
+  const auto is_selected = [&](const wire::ImageIdentifiers& image) {
+    return selection.id() == compute_selection_id(transaction, selection.cause(), std::nullopt) ||
+           selection.id() ==
+               compute_selection_id(transaction, selection.cause(), normalize_identifier(image.issuer_of_patient_id()));
+  };
+  std::vector<std::string> ids =
+      transaction.query_ids("SELECT id FROM identifiers WHERE digest = ?1", {selection.cause()});
+  const std::vector<std::optional<wire::Exclusion>> exclusions = load_exclusions(transaction, ids);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (const auto& exclusion = exclusions[index]; exclusion && is_selected(exclusion->identifiers())) {
+      erasures.push_back(create_tombstone(wire::Tombstone::ERASED_EXCLUSION, ids[index], selection.counter()));
+    }
+  }
+  std::set<std::string> erased_ids;
+  // As in a search, the later rounds have the requests that a match supersedes.
+  for (bool is_first_round = true; !ids.empty(); is_first_round = false) {
+    for (const RequestRow& row : load_rows(transaction, std::exchange(ids, {}))) {
+      if (row.stored && uint64_t(row.stored->acceptance_time_us()) < selection.counter() &&
+          (!is_first_round || is_selected(row.get_image())) && erased_ids.insert(row.id).second) {
+        erasures.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, row.id));
+        ids.insert(ids.end(), row.stored->superseded_ids().begin(), row.stored->superseded_ids().end());
+      }
+    }
+  }
+}
+
 }  // namespace
 
-// A note that arrives again must still hold later images.
+std::vector<wire::Tombstone> list_selected_erasures(Transaction& transaction,
+                                                    std::span<const wire::Tombstone> tombstones) {
+  std::vector<wire::Tombstone> erasures;
+  for (const wire::Tombstone& tombstone : tombstones) {
+    if (tombstone.kind() == wire::Tombstone::ERASED_SELECTION) {
+      append_selected_erasures(transaction, tombstone, erasures);
+    }
+  }
+  return erasures;
+}
+
 std::set<std::string> list_erased_uids(const wire::Exclusion& exclusion) {
-  return exclusion.cause() == kRejectionNoteCause ? std::set<std::string>() : list_excluded_uids(exclusion);
+  if (exclusion.cause() == kRejectionNoteCause) {  // A note that arrives again must still hold later images.
+    return {};
+  }
+  std::set<std::string> uids = list_excluded_uids(exclusion);
+  if (may_omit_images(exclusion)) {
+    uids.insert(get_study_wildcard(exclusion.identifiers()));
+  }
+  return uids;
 }
 
 size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones,

@@ -12,7 +12,14 @@ using ImageObserver =
 // CANCELLED_IMAGE for each image in the row of an imported tombstone.
 size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
                         const ImageObserver& observe_image);
-// The SOP instance UIDs that the erasure of `exclusion` refuses.
+// An ERASED_REQUEST or ERASED_EXCLUSION for each row that an ERASED_SELECTION of `tombstones` covers.
+std::vector<wire::Tombstone> list_selected_erasures(Transaction& transaction,
+                                                    std::span<const wire::Tombstone> tombstones);
+// In place of a SOP instance UID in a tombstone, it stands for all images that have this patient and study.
+inline std::string get_study_wildcard(const wire::ImageIdentifiers& image) {
+  return image.study_instance_uid().empty() ? "*" : image.study_instance_uid();
+}
+// The SOP instance UIDs that the erasure of `exclusion` refuses, and the study's wildcard if those are not all known.
 std::set<std::string> list_erased_uids(const wire::Exclusion& exclusion);
 
 }  // namespace twinfer::gateway

@@ -63,6 +63,10 @@ bool has_study_digest(const wire::Tombstone& tombstone) {
   return tombstone.kind() == wire::Tombstone::ERASED_IMAGE && !tombstone.cause().empty();
 }
 
+bool implies_erasures(const wire::Tombstone& tombstone) {
+  return has_study_digest(tombstone) || tombstone.kind() == wire::Tombstone::ERASED_SELECTION;
+}
+
 // A backup may have requests of an erased image that had expired before the erasure, so that no tombstone has their
 // ids. Returns an ERASED_REQUEST for each, unless it was accepted after a lift.
 TombstoneBatch list_implied_erasures(Transaction& transaction, const TombstoneStore& store,
@@ -81,8 +85,7 @@ TombstoneBatch list_implied_erasures(Transaction& transaction, const TombstoneSt
       for (const std::string& form : list_stored_forms(image.patient_id())) {
         const auto position = counters.find(compute_image_digest(digest_key, form, image.sop_instance_uid()));
         if (row.stored && position != counters.end() &&
-            (uint64_t(row.stored->acceptance_time_us()) < position->second ||
-             !store.check_image(image.patient_id(), image.sop_instance_uid()).is_ok())) {
+            (uint64_t(row.stored->acceptance_time_us()) < position->second || !store.check_image(image).is_ok())) {
           erasures.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, row.id));
           break;
         }
@@ -114,7 +117,7 @@ Status TombstoneStore::open_file(const std::filesystem::path& path,
   TWINFER_RETURN_IF_ERROR(apply_all_tombstones(all_tombstones));
   merge_tombstones(all_tombstones);
   std::unique_lock lock(mutex_);
-  const bool may_erase_rows = std::ranges::any_of(list_values(unstored_), has_study_digest);
+  const bool may_erase_rows = std::ranges::any_of(list_values(unstored_), implies_erasures);
   lock.unlock();
   TWINFER_RETURN_IF_ERROR(read_spool());
   return may_erase_rows ? database_.erase_stale_copies() : Status();
@@ -209,6 +212,19 @@ bool TombstoneStore::is_image_cancelled(const wire::ImageIdentifiers& image) con
   return find_image_counter(wire::Tombstone::CANCELLED_IMAGE, image.patient_id(), image.sop_instance_uid()) != 0;
 }
 
+Status TombstoneStore::check_image(const wire::ImageIdentifiers& image) const {
+  const std::string& patient_id = image.patient_id();
+  TWINFER_RETURN_IF_ERROR(check_image(patient_id, image.sop_instance_uid()));
+  const std::string wildcard = get_study_wildcard(image);
+  if (image.sop_instance_uid().empty() || check_image(patient_id, wildcard).is_ok() ||
+      find_image_counter(wire::Tombstone::LIFTED_IMAGE, patient_id, image.sop_instance_uid()) >
+          find_image_counter(wire::Tombstone::ERASED_IMAGE, patient_id, wildcard)) {
+    return {};
+  }
+  return imaging::make_ineligibility_error(imaging::IneligibilityCause::kErased,
+                                           "see `twinfer requests lift`, with the Study Instance UID as the UID");
+}
+
 Status TombstoneStore::check_image(const std::string& patient_id, const std::string& sop_instance_uid) const {
   const uint64_t counter = find_image_counter(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid);
   if (counter != 0 && counter >= find_image_counter(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid)) {
@@ -238,6 +254,7 @@ void TombstoneStore::synchronize_spool(Transaction& transaction) {
   for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
     apply_batch(transaction, batch);
     apply_batch(transaction, list_implied_erasures(transaction, *this, digest_key_, batch));
+    apply_batch(transaction, list_selected_erasures(transaction, batch));
     store_batch(transaction, batch);
   }
 }

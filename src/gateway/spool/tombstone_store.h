@@ -42,7 +42,10 @@ class TombstoneStore {
                               const std::string& sop_instance_uid, TombstoneBatch& batch) const;
   // Whether a report of the image was ever cancelled or dropped. Call it within a transaction. Does not block.
   bool is_image_cancelled(const wire::ImageIdentifiers& image) const;
-  // An ineligibility error if the image is erased and not lifted since. Call it within a transaction. Does not block.
+  // An ineligibility error if the image or its study's wildcard is erased, and not lifted since. Call it within a
+  // transaction. Does not block.
+  Status check_image(const wire::ImageIdentifiers& image) const;
+  // The same for one UID or wildcard.
   Status check_image(const std::string& patient_id, const std::string& sop_instance_uid) const;
   // Accepts an erased image again. kNotFound if it is not refused.
   Status lift_image(const std::string& patient_id, const std::string& sop_instance_uid);

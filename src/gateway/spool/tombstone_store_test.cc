@@ -3,6 +3,7 @@
 
 #include "base/file.h"
 #include "gateway/recovery/access_log_import.h"
+#include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/testing/spool_fixture.h"
 
@@ -31,23 +32,31 @@ class TombstoneStoreTest : public testing::SpoolFixture {
     return contents;
   }
   // All images have one study.
-  RequestId add_image(const std::string& uid, uint64_t input_seed, const std::string& patient_id = "patient") {
+  RequestId add_image(const std::string& uid, uint64_t input_seed, const std::string& patient_id = "patient",
+                      const std::string& issuer = "") {
     database_time_ = database_time_.load() + std::chrono::seconds(1);
     NewRequest request = create_request({.identity = {uid, uid}, .input_seed = input_seed});
     request.origin.mutable_identifiers()->set_patient_id(patient_id);
+    request.origin.mutable_identifiers()->set_issuer_of_patient_id(issuer);
     request.origin.mutable_identifiers()->set_study_instance_uid("1");
     request.origin.mutable_identifiers()->set_sop_instance_uid(uid);
     return spool_->get_admission().add_request(request)->record.id;
   }
-  // Deletes the request `id` as its expiry does, adds the image `uid`, and erases its patient.
-  void erase_image_after_expiry(RequestId id, const std::string& uid) {
+  void expire_request(RequestId id) {
     run_in_transaction([&](Transaction& transaction) {
       RequestRow row = load_row(transaction, id.to_bytes()).value();
       delete_row(transaction, row);
     });
+    database_time_ = database_time_.load() + std::chrono::seconds(1);
+  }
+  void erase_matches(const RequestSelector& selector) {
+    ASSERT_TRUE(erase_requests(spool_->get_database(), *find_requests(spool_->get_database(), selector)).is_ok());
+  }
+  // Expires the request `id`, adds the image `uid`, and erases its patient.
+  void erase_image_after_expiry(RequestId id, const std::string& uid) {
+    expire_request(id);
     add_image(uid, 1);
-    SearchResult matches = *find_requests(spool_->get_database(), {IdentifierKind::kPatientId, "patient"});
-    ASSERT_TRUE(erase_requests(spool_->get_database(), std::move(matches)).is_ok());
+    erase_matches({IdentifierKind::kPatientId, "patient"});
   }
   bool has_request(RequestId id) { return spool_->read_request(id).is_ok(); }
 };
@@ -84,14 +93,47 @@ TEST_F(TombstoneStoreTest, RestoreKeepsTheCorrectionOfARequestThatWasErasedById)
   EXPECT_TRUE(has_request(correction_id));
 }
 
-// A known issue: no tombstone names the patient.
-TEST_F(TombstoneStoreTest, DISABLED_RestoreOmitsAnExpiredRequestOfAnErasedPatientsOtherImage) {
+TEST_F(TombstoneStoreTest, RestoreOmitsAnExpiredRequestOfAnErasedPatientsOtherImage) {
   const RequestId expired_id = add_image("1.1", 1);
   end_pending_requests();
   const std::string backup = back_up_spool_file();
   erase_image_after_expiry(expired_id, "1.2");
   restore_spool_file(backup);
   EXPECT_FALSE(has_request(expired_id));
+}
+
+TEST_F(TombstoneStoreTest, RestoreOmitsExactlyTheExpiredMatchesOfAnErasureThatFoundNothing) {
+  const std::array erased_ids = {add_image("1.1", 1, "wrong"), add_image("1.1", 2, "patient", "EAST")};
+  ASSERT_EQ(find_request(erased_ids[1]).requests.at(0).stored.superseded_ids_size(), 1);
+  const std::array kept_ids = {add_image("1.2", 3, "patient", "WEST"), add_image("1.3", 4, "other", "EAST")};
+  end_pending_requests();
+  const std::string backup = back_up_spool_file();
+  std::ranges::for_each(erased_ids, [&](RequestId id) { expire_request(id); });
+  erase_matches({IdentifierKind::kPatientId, "patient", "EAST"});
+
+  spool_.reset();
+  ASSERT_TRUE(write_file_durably(directory_ / kSpoolFileName, backup).is_ok());
+  reopen_spool();  // As by a gateway that lacks the tombstone.
+  const RequestId later_id = add_image("1.4", 5, "patient", "EAST");
+  open_file();
+  for (size_t index = 0; index < 2; ++index) {
+    EXPECT_FALSE(has_request(erased_ids.at(index))) << index;
+    EXPECT_TRUE(has_request(kept_ids.at(index))) << index;
+  }
+  EXPECT_TRUE(has_request(later_id));
+}
+
+TEST_F(TombstoneStoreTest, RestoreOmitsAnExpiredExclusionOfAnErasedStudy) {
+  wire::Exclusion exclusion;
+  exclusion.mutable_identifiers()->set_study_instance_uid("1");
+  run_in_transaction([&](Transaction& transaction) { store_exclusion(transaction, exclusion); });
+  const std::string backup = back_up_spool_file();
+  const RequestSelector selector = {IdentifierKind::kStudyInstanceUid, "1"};
+  const std::string id = find_requests(spool_->get_database(), selector)->exclusions.begin()->first;
+  run_in_transaction([&](Transaction& transaction) { delete_exclusion(transaction, id); });
+  erase_matches(selector);
+  restore_spool_file(backup);
+  EXPECT_TRUE(find_requests(spool_->get_database(), selector)->exclusions.empty());
 }
 
 TEST_F(TombstoneStoreTest, RequestThatEndsBetweenSearchAndCancellationKeepsItsOutcomeAfterARestore) {
