@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 import subprocess
 
 import highdicom
@@ -79,6 +80,18 @@ def test_no_scan_waits_for_the_printing_of_a_mask(twinfer_binary, start_cluster,
             finally:
                 lines = process.communicate()[0].splitlines()
     assert [json.loads(line)["status"] for line in lines] == ["succeeded"] * 3
+
+
+def test_thread_that_submits_scans_computes_no_mask(twinfer_binary, start_cluster, write_model, tmp_path):
+    """An out-of-range result has no sigmoids, so their time before the next scan would show a server that bit."""
+    Image.fromarray(draw_scan()).save(scan := tmp_path / "scan.png")
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(write_model("masks", SEED))
+        command = ["env", f"LD_PRELOAD={twinfer_binary.parent}/libexp_counter_shim.so", twinfer_binary, "infer", scan]
+        command += ["--cluster", cluster.file, "--model", "segmentation", "--deadline-s=120", "--json"]
+        stderr = subprocess.run(command, capture_output=True, text=True, check=True).stderr
+    main_count, other_count = map(int, re.search(r"(\d+) on the main thread, (\d+) on others", stderr).groups())
+    assert main_count < 224 * 224 <= other_count
 
 
 def test_pacs_gets_the_areas_and_the_tinted_masks(run_twinfer, start_cluster, write_model, tmp_path):
