@@ -32,6 +32,7 @@ add_test_mutant(unmasked_factor_padding pipeline FactorsLeaveOnlyUnderFreshMasks
 # The same for a matrix triple, which also has secrets of its own.
 set(matrix_triples supply/two_party_source/matrix_triples.cc)
 add_test_mutant(reused_matrix_secrets supply EachHeadOfEachBundleHasFresh ${matrix_triples} " random_(random.generate_seed())" " random_(Seed{})")
+add_test_mutant(one_secret_for_all_products supply AShiftedKeyRevealsNoActivation ${matrix_triples} " random_(random.generate_seed())" " random_(Seed{})")
 add_test_mutant(reused_matrix_mask supply EachHeadOfEachBundleHasFresh ${matrix_triples} "prg_(random.generate_seed())" "prg_(Seed{})")
 add_test_mutant(one_mask_for_all_heads supply EachHeadOfEachBundleHasFresh ${matrix_triples} "{static_cast<uint32_t>(head_index), 0}" "{}")
 add_test_mutant(equal_digest_and_key_secrets supply WritersOfOneExchangeDrawDifferentSeeds

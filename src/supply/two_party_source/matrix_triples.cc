@@ -13,16 +13,13 @@ using pipeline::JobTaskIndex;
 
 class MatrixTriples::Exchange {
  public:
-  // They follow lattice::TaskKind.
-  enum Stage : uint32_t { kStartMask = 3, kMaskTask, kStartBundle, kBundleTask, kFinish };
-
   virtual ~Exchange() = default;
-  virtual Status run_task(Stage stage, size_t task_index, Bytes received, MutableBytes message) = 0;
+  virtual Status run_task(MatrixPlan::Stage stage, size_t task_index, Bytes received, MutableBytes message) = 0;
 };
 
 namespace {
 
-using MatrixStage = MatrixTriples::Exchange::Stage;
+using MatrixStage = MatrixPlan::Stage;
 
 static_assert(protocol::kMaxMatrixRingBits == lattice::kMaxRingBits);
 
@@ -44,20 +41,20 @@ class LatticeExchange final : public MatrixTriples::Exchange {
 
   Status run_task(MatrixStage stage, size_t task_index, Bytes received, MutableBytes message) override {
     switch (stage) {
-      case kStartMask:
+      case MatrixStage::kStartMask:
         mask_.emplace(scheme_, public_seed_, random_);
         store_right_masks();
         break;
-      case kMaskTask:
+      case MatrixStage::kMaskTask:
         run_mask_task(task_index, received, message);
         break;
-      case kStartBundle:
+      case MatrixStage::kStartBundle:
         bundle_.emplace(*mask_, draft_.get_role() == protocol::kRole1, random_);
         break;
-      case kBundleTask:
+      case MatrixStage::kBundleTask:
         run_bundle_task(task_index, received, message);
         break;
-      case kFinish:
+      case MatrixStage::kFinish:
         if (!bundle_->has_intact_memory()) {
           return make_error(ErrorCode::kUnavailable, "a matrix triple has changed in memory, which may be faulty");
         }

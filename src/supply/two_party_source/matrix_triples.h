@@ -17,6 +17,9 @@ pipeline::JobTask describe_lattice_task(const lattice::Schedule& schedule, uint3
 
 // Immutable, and without secrets.
 struct MatrixPlan {
+  // They follow lattice::TaskKind.
+  enum Stage : uint32_t { kStartMask = 3, kMaskTask, kStartBundle, kBundleTask, kFinish };
+
   // Fails like lattice::create_triple_scheme().
   static Result<MatrixPlan> create(const protocol::PairBundleLayout& layout, const lattice::Parameters& parameters,
                                    size_t max_schedule_bytes);

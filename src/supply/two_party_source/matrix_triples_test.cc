@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "lattice/bit_stream.h"
 #include "lattice/testing/parameters.h"
+#include "lattice/testing/reference_polynomials.h"
 #include "model/testing/test_models.h"
 #include "model/testing/wide_models.h"
 #include "pipeline/testing/engine_pair.h"
@@ -115,6 +117,132 @@ TEST(MatrixTriplesTest, NoDigestOrKeyServesTwoHeadsOrProducts) {
     EXPECT_EQ(scheme->cost.mask_message_bytes, 2 * matrix.convolution.output.channel_count * 25600);
     EXPECT_LT(matrix.convolution.output.channel_count, 67 / 2);
   }
+}
+
+// Role 1 deviates, and has no client. It adds a_0 to its key of the first Product, which adds the top bits of u a_0 to
+// that Product's result x. A gate then turns the sign into the second Product's right factor. If the second digest had
+// the same u, its first coefficient would be u a_0 plus a function of the sign of x + u a_0, which reveals x.
+class KeyShiftAttack {
+ public:
+  static constexpr unsigned kRingBits = 28;
+
+  KeyShiftAttack() : pair_(build_scalar_chain(), lattice::testing::kSmallParameters) {
+    twinfer::testing::SeededRandom random(1);
+    lattice::LocalParty party(pair_.get_matrices().schemes[0], {}, random);
+    party.write_digests([](size_t, size_t, std::span<uint32_t> words) { std::ranges::fill(words, 0); });
+    key_polynomial_ = lattice::testing::get_public_polynomial(party.get_mask(), 0, 0);
+    weight_coefficient_ = lattice::testing::get_public_polynomial(party.get_mask(), 1, 0)[0];
+    // With this factor, the gate's result moves the digest by about half of the modulus.
+    while (std::abs(std::remainder(convert_to_fraction(gate_factor_ * weight_coefficient_), 1)) < 0.49) {
+      ++gate_factor_;
+    }
+  }
+
+  // The secret x is 0 or half of the ring. Returns whether role 1 guesses the latter.
+  bool guess_activation(bool is_half_ring) {
+    protocol::ByRole<std::vector<Buffer>> bundle =
+        pair_.generate_bundle([&](protocol::Role sender, const pipeline::JobTask& task, MutableBytes message) {
+          intercept_message(sender, task, message);
+        });
+    std::array stores = {protocol::ChunkStore(0, std::move(bundle[0])), protocol::ChunkStore(1, std::move(bundle[1]))};
+    const auto read_word = [&](size_t role, const protocol::Material& material) {
+      ring::WideRingArray words(ring::kBlockElementCount);
+      ring::unpack_bits(stores[role].get_piece(material, {0, 1}), kRingBits, words);
+      return static_cast<int64_t>(words[0] << (64 - kRingBits)) >> (64 - kRingBits);
+    };
+    const auto& records = pair_.get_plan().pair_bundle->matrices;
+    const auto read_mask = [&](size_t role, size_t product_index, protocol::TriplePart part) {
+      return read_word(role, records[product_index].masks[part]);
+    };
+    const int64_t expected = (read_mask(0, 0, protocol::kRightMask) - read_mask(1, 0, protocol::kRightMask)) *
+                             (read_mask(1, 0, protocol::kLeftMask) - read_mask(0, 0, protocol::kLeftMask));
+    const int64_t actual = read_word(0, records[0].product.share) + read_word(1, records[0].product.share);
+    const double error =
+        std::remainder(std::ldexp((actual - expected) % (int64_t{1} << kRingBits), -int{kRingBits}), 1);
+    // The deviation works: the error is the blinding term of the first digest.
+    EXPECT_NEAR(std::remainder(error - subtract_mask(0, read_mask(0, 0, protocol::kRightMask)), 1), 0, 1e-6);
+
+    const bool is_negative = (error < 0) != is_half_ring;
+    // Role 1 gets this from its share of the gate's result and from role 0's masked share.
+    const int64_t known_difference = read_mask(0, 1, protocol::kRightMask) - (is_negative ? gate_factor_ : 0);
+    return std::remainder(subtract_mask(1, known_difference), 1) < 0;
+  }
+
+ private:
+  static model::CompiledModel build_scalar_chain() {
+    model::testing::ModelBuilder builder(/*seed=*/1, {1, 1, 1});
+    model::TensorIndex tensor = 0;
+    for (size_t index = 0; index < 2; ++index) {
+      const model::TensorIndex left = builder.add_constant({1, 1, 1}, true);
+      tensor = builder.add_requantize(builder.add_product(model::Product::Kind::kMatrix, {left, tensor}), 6, -32);
+    }
+    model::CompiledModel model = std::move(builder).build_model("chain", {tensor});
+    for (model::Node& node : model.manifest.program.nodes) {
+      if (auto* requantize = std::get_if<model::Requantize>(&node.operation)) {
+        requantize->input_bits = kRingBits;
+      }
+    }
+    return model;
+  }
+
+  static double convert_to_fraction(lattice::testing::Coefficient value) {
+    return std::ldexp(static_cast<double>(value & lattice::testing::kModulusMask), -int{lattice::kModulusBits});
+  }
+
+  // The first coefficient of role 0's digest without the term of `mask`, as a fraction of the modulus.
+  double subtract_mask(size_t product_index, int64_t mask) const {
+    return digests_[product_index] - convert_to_fraction(mask * weight_coefficient_);
+  }
+
+  void intercept_message(protocol::Role sender, const pipeline::JobTask& task, MutableBytes message) {
+    using Stage = MatrixPlan::Stage;
+    const MatrixPlan& plan = pair_.get_matrices();
+    if (message.empty() || task.stage_index != (sender == 0 ? Stage::kMaskTask : Stage::kBundleTask)) {
+      return;
+    }
+    const size_t product_index = task.unit_index < plan.first_unit_indexes[1] ? 0 : 1;
+    const lattice::TripleScheme& scheme = *plan.schemes[product_index];
+    lattice::visit_steps(sender == 0 ? scheme.mask_schedule : scheme.bundle_schedule,
+                         task.unit_index - plan.first_unit_indexes[product_index], message,
+                         [&](const lattice::Step& step, MutableBytes part) {
+                           if (step.kind == lattice::StepKind::kExchangeDigests) {
+                             digests_[product_index] =
+                                 static_cast<double>(lattice::BitReader(part).read_field(lattice::kPrimeBits)) /
+                                 static_cast<double>(lattice::kPrimes[0]);
+                           } else if (step.kind == lattice::StepKind::kExchangeKeys && product_index == 0) {
+                             shift_key(part, scheme.layout.get_dropped_key_bits(0)[0]);
+                           }
+                         });
+  }
+
+  void shift_key(MutableBytes key, unsigned dropped_bits) const {
+    const std::vector<uint8_t> original(key.begin(), key.end());
+    lattice::BitReader reader(original);
+    lattice::BitWriter writer(key);
+    const unsigned bit_count = lattice::kPrimeBits - dropped_bits;
+    for (const lattice::testing::Coefficient value : key_polynomial_) {
+      const uint64_t sum = (reader.read_field(bit_count) << dropped_bits) + lattice::testing::switch_modulus(value);
+      writer.write_field(sum % lattice::kPrimes[0] >> dropped_bits, bit_count);
+    }
+  }
+
+  MatrixPair pair_;
+  lattice::testing::Polynomial key_polynomial_;
+  lattice::testing::Coefficient weight_coefficient_ = 0;
+  int64_t gate_factor_ = 1;
+  std::array<double, 2> digests_{};
+};
+
+TEST(MatrixTriplesTest, AShiftedKeyRevealsNoActivation) {
+  constexpr int kTrialCount = 200;
+  KeyShiftAttack attack;
+  int success_count = 0;
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    const bool is_half_ring = trial % 2 == 1;
+    success_count += attack.guess_activation(is_half_ring) == is_half_ring ? 1 : 0;
+  }
+  // Six deviations of a fair coin. With one u for both Products, 98% or more of the guesses are right.
+  EXPECT_NEAR(success_count, kTrialCount / 2, 42);
 }
 
 // Equal secrets or masks would leave the results exact.
