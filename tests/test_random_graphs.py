@@ -195,6 +195,76 @@ class SmoothGraphBuilder(RandomGraphBuilder):
         return self.save_random_model(path, has_selections=self.draw_item(False, True), opsets=[17])
 
 
+class AttentionGraphBuilder(SmoothGraphBuilder):
+    """Also draws attention in windows, rolls, merged patches, instance normalizations and inner softmaxes."""
+
+    def add_reshape(self, tensor, *dimensions):
+        return self.add_node("Reshape", tensor, self.add_integers(dimensions))
+
+    def draw_divisor(self, size):
+        return self.draw_item(*(divisor for divisor in range(1, size + 1) if size % divisor == 0))
+
+    def add_attention(self, tensor, shape):
+        channel_count, height, width = shape
+        head_count, head_size = self.draw_item(1, 2, 3), self.draw_item(2, 4)
+        window = self.draw_divisor(height), self.draw_divisor(width)
+        grid, token_count = (height // window[0], width // window[1]), window[0] * window[1]
+        if token_count > 2 * HEIGHT * WIDTH:
+            return self.add_pool(tensor, shape)
+        order = [0, 3, 5, 1, *self.draw_item([4, 6], [6, 4]), 2]
+
+        def add_heads():
+            features = self.add_convolution(tensor, head_count * head_size, channel_count, 1, 1)
+            digits = self.add_reshape(features, -1, head_count, head_size, grid[0], window[0], grid[1], window[1])
+            return self.add_reshape(
+                self.add_node("Transpose", digits, perm=order), -1, head_count, token_count, head_size
+            )
+
+        logits = self.add_node("MatMul", add_heads(), self.add_node("Transpose", add_heads(), perm=[0, 1, 3, 2]))
+        for _ in range(self.draw_item(0, 1, 2)):
+            sizes = [self.draw_item(1, size) for size in (head_count, token_count, token_count)]
+            logits = self.add_node("Add", logits, self.add_constant(self.generator.normal(size=sizes)))
+            logits = self.add_node("Mul", logits, self.add_constant(self.draw_item(0.5, -0.7)))
+        heads = self.add_node("MatMul", self.add_node("Softmax", logits), add_heads())
+        sizes = [-1, head_count, head_size, grid[0], window[0], grid[1], window[1]]
+        digits = self.add_reshape(heads, *(sizes[axis] for axis in order))
+        image = self.add_node("Transpose", digits, perm=np.argsort(order).tolist())
+        result_shape = (head_count * head_size, height, width)
+        return self.add_reshape(image, -1, *result_shape), result_shape
+
+    def add_roll(self, tensor, shape):
+        axis = self.draw_item(2, 3)
+        if shape[axis - 1] == 1:
+            return self.add_random_convolution(tensor, shape)
+        shift = self.generator.integers(1, shape[axis - 1])
+        parts = self.add_slice(tensor, shift, 999, axis), self.add_slice(tensor, 0, shift, axis)
+        return self.add_node("Concat", *parts, axis=axis), shape
+
+    def add_patch_merging(self, tensor, shape):
+        channel_count, height, width = shape
+        if height % 2 == 1 or width % 2 == 1 or min(height, width) < 4:
+            return self.add_resampling(tensor, shape)
+        digits = self.add_reshape(tensor, -1, channel_count, height // 2, 2, width // 2, 2)
+        order = [0, *self.generator.permutation([1, 3, 5]).tolist(), 2, 4]
+        result_shape = (4 * channel_count, height // 2, width // 2)
+        return self.add_reshape(self.add_node("Transpose", digits, perm=order), -1, *result_shape), result_shape
+
+    def add_instance_normalization(self, tensor, shape):
+        features = self.add_convolution(tensor, 8, shape[0], 1, 1)
+        parameters = [self.add_constant(self.generator.uniform(-1, 1, 8)) for _ in range(2)]
+        return self.add_node("InstanceNormalization", features, *parameters, epsilon=1e-2), (8, *shape[1:])
+
+    def add_inner_softmax(self, tensor, shape):
+        logits = self.add_convolution(tensor, 3, shape[0], 1, 1)
+        scores = self.add_node(self.draw_item("Softmax", "LogSoftmax"), logits, axis=1)
+        return self.add_convolution(scores, 4, 3, 1, 1), (4, *shape[1:])
+
+    def list_operations(self, has_selections):
+        operations = [self.add_attention, self.add_attention, self.add_roll, self.add_patch_merging] * 3
+        operations += [self.add_instance_normalization, self.add_inner_softmax]
+        return [*super().list_operations(has_selections), *operations]
+
+
 class GeometryGraphBuilder(RandomGraphBuilder):
     """A chain of crops, pads and windows, with heads and maps as outputs in any order."""
 
@@ -278,6 +348,19 @@ def test_smooth_float_graph_matches_onnx_runtime(seed, evaluate_onnx, tmp_path):
 @pytest.mark.parametrize("seed", range(30))
 def test_compiled_smooth_model_matches_onnx_runtime(seed, scans, compile_model, compute_logits, tmp_path):
     path = SmoothGraphBuilder(seed).save_smooth_model(tmp_path / "model.onnx")
+    compile_model(path, "--output-activation", "none", calibration=scans[0].parent)
+    assert abs(compute_logits(scans) - compute_float_logits(path, scans)).max() <= TOLERANCE
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_float_graph_with_attention_matches_onnx_runtime(seed, evaluate_onnx, tmp_path):
+    builder = AttentionGraphBuilder(seed)
+    assert_float_graph(builder, builder.save_smooth_model(tmp_path / "model.onnx"), evaluate_onnx)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_compiled_model_with_attention_matches_onnx_runtime(seed, scans, compile_model, compute_logits, tmp_path):
+    path = AttentionGraphBuilder(seed).save_smooth_model(tmp_path / "model.onnx")
     compile_model(path, "--output-activation", "none", calibration=scans[0].parent)
     assert abs(compute_logits(scans) - compute_float_logits(path, scans)).max() <= TOLERANCE
 

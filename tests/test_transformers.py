@@ -112,10 +112,14 @@ def save_attention_pooling(path, query_count):
     builder = TransformerBuilder()
     _, keys, values = builder.add_heads(builder.add_layer_normalization(builder.add_tokens()), "separate")
     latents = builder.add_linear(builder.add_constant(builder.generator.normal(size=(1, query_count, WIDTH))))
-    queries = builder.add_node("Transpose", builder.add_reshape(latents, 1, query_count, HEAD_COUNT, -1), perm=[0, 2, 1, 3])
+    queries = builder.add_node(
+        "Transpose", builder.add_reshape(latents, 1, query_count, HEAD_COUNT, -1), perm=[0, 2, 1, 3]
+    )
     heads = builder.add_node("MatMul", builder.add_softmax(builder.add_node("MatMul", queries, keys)), values)
     joined = builder.add_reshape(builder.add_node("Transpose", heads, perm=[0, 2, 1, 3]), 1, -1)
-    return builder.save_model(path, builder.add_node("Gemm", joined, builder.add_weights(3, query_count * WIDTH), transB=1))
+    return builder.save_model(
+        path, builder.add_node("Gemm", joined, builder.add_weights(3, query_count * WIDTH), transB=1)
+    )
 
 
 TRANSFORMERS = {
@@ -176,7 +180,15 @@ def test_transposed_input_keeps_the_order_of_the_tokens(name, compile_model, com
         lambda builder, logits: builder.add_node("Mul", builder.add_softmax(logits), builder.add_constant(2)),
         lambda builder, logits: builder.add_node("Transpose", builder.add_softmax(logits), perm=[0, 1, 3, 2]),
     ],
-    ids=["no_softmax", "other_axis", "shifted_weights", "computed_bias", "merged_queries", "scaled_weights", "transposed_weights"],
+    ids=[
+        "no_softmax",
+        "other_axis",
+        "shifted_weights",
+        "computed_bias",
+        "merged_queries",
+        "scaled_weights",
+        "transposed_weights",
+    ],
 )
 def test_other_attention_is_refused(add_softmax, get_refusal, tmp_path):
     message = get_refusal(TransformerBuilder().save_transformer(tmp_path / "model.onnx", add_softmax=add_softmax))
@@ -214,7 +226,9 @@ def test_output_with_shuffled_channels_is_refused(get_refusal, tmp_path):
 
 @pytest.mark.parametrize("dealer_count", [1, 0])
 @pytest.mark.parametrize("name", ["packed", "swin"])
-def test_pair_matches_the_reference(name, dealer_count, compile_model, run_twinfer, start_cluster, unseen_scans, tmp_path):
+def test_pair_matches_the_reference(
+    name, dealer_count, compile_model, run_twinfer, start_cluster, unseen_scans, tmp_path
+):
     compile_model(TRANSFORMERS[name](tmp_path / "model.onnx"))
     with start_cluster(dealers=dealer_count, round_trip_ms=0) as cluster:
         cluster.publish_model(tmp_path / "model.twm")
