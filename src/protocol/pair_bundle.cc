@@ -94,13 +94,17 @@ size_t PairBundleLayout::count_triple_bytes(Role role) const {
 struct BundleDraft::State {
   // The OT blocks of one record and direction, in the order of the record's blocks and then of its slots.
   struct OtRange {
-    size_t end_index = 0;
-    const PadRecord* record = nullptr;
+    ring::Range indexes;
+    std::vector<const OtSlot*> slots;
+    Material pads;
     ChunkStore* chunks = nullptr;
   };
 
   struct Direction {
     std::vector<OtRange> ranges;
+    // For each kBlocksPerGroup OT blocks: the range of the first. The LPN code evicts these tables from the cache between
+    // two blocks, so each further step of a search would be a cache miss.
+    std::vector<uint32_t> range_indexes;
     std::vector<uint8_t> is_stored;
   };
 
@@ -153,38 +157,41 @@ struct BundleDraft::State {
   void add_ot_ranges(const PadRecord& record, ChunkStore& store) {
     for (const Role receiver_role : kRoles) {
       Direction& direction = directions[receiver_role];
-      const size_t count = count_record_ot_blocks(record, receiver_role);
-      direction.is_stored.resize(direction.is_stored.size() + count);
-      direction.ranges.push_back({direction.is_stored.size(), &record, &store});
+      const size_t first_index = direction.is_stored.size();
+      const size_t end_index = first_index + count_record_ot_blocks(record, receiver_role);
+      direction.is_stored.resize(end_index);
+      direction.range_indexes.resize(ring::divide_rounding_up(end_index, kBlocksPerGroup), direction.ranges.size());
+      OtRange& range = direction.ranges.emplace_back(OtRange{{first_index, end_index}, {}, record.pads, &store});
+      for (const size_t slot_index : record.gate->get_slot_indexes(record.get_side(receiver_role))) {
+        range.slots.push_back(&record.gate->get_slots(record.get_side(role))[slot_index]);
+      }
     }
   }
 
   struct OtLocation {
-    const OtRange& range;
-    size_t block_index = 0;
     const OtSlot& slot;
+    MutableBytes planes;
   };
 
   OtLocation locate_ot_block(Role receiver_role, size_t ot_block_index) const {
     const Direction& direction = directions[receiver_role];
     TWINFER_CHECK(ot_block_index < direction.is_stored.size());
-    const OtRange& range = *std::ranges::upper_bound(direction.ranges, ot_block_index, {}, &OtRange::end_index);
-    const PadRecord& record = *range.record;
-    const std::vector<size_t>& slot_indexes = record.gate->get_slot_indexes(record.get_side(receiver_role));
-    const size_t index = ot_block_index + count_record_ot_blocks(record, receiver_role) - range.end_index;
-    return {range, index / slot_indexes.size(),
-            record.gate->get_slots(record.get_side(role))[slot_indexes[index % slot_indexes.size()]]};
+    const OtRange* range = &direction.ranges[direction.range_indexes[ot_block_index / kBlocksPerGroup]];
+    while (range->indexes.end <= ot_block_index) {
+      ++range;
+    }
+    const size_t index = ot_block_index - range->indexes.begin;
+    const size_t block_index = index / range->slots.size();
+    return {*range->slots[index % range->slots.size()],
+            range->chunks->get_piece(range->pads, {block_index, block_index + 1})};
   }
 
-  // Calls `store(slot, planes)` for the location of an OT block.
+  // Calls `store(slot, planes)` for the location of an OT block. It returns the checksum of what it has written.
   template <typename Store>
   void store_ot_block(Role receiver_role, size_t ot_block_index, const Store& store) {
-    const auto [range, block_index, slot] = locate_ot_block(receiver_role, ot_block_index);
+    const auto [slot, planes] = locate_ot_block(receiver_role, ot_block_index);
     TWINFER_CHECK(!std::exchange(directions[receiver_role].is_stored[ot_block_index], 1));
-    const MutableBytes planes = range.chunks->get_piece(range.record->pads, {block_index, block_index + 1});
-    store(slot, planes);
-    pad_checksums[ot_block_index / kBlocksPerPadChecksum % pad_checksums.size()].add_checksum(
-        slot.compute_checksum(receiver_role == role, planes));
+    pad_checksums[ot_block_index / kBlocksPerGroup % pad_checksums.size()].add_checksum(store(slot, planes));
   }
 
   template <ring::RingWord Word>
@@ -243,7 +250,7 @@ struct BundleDraft::State {
   ChunkStore chunks;
   ChunkStore guard_chunks;
   // Threads store distant blocks, so each mostly has a cache line of its own. accept_pads() adds them to `checksum`.
-  static constexpr size_t kBlocksPerPadChecksum = 512;
+  static constexpr size_t kBlocksPerGroup = 512;
   struct alignas(64) PadChecksum : ring::ChecksumBalance {};
   std::array<PadChecksum, 64> pad_checksums;
   ring::ChecksumBalance checksum;  // Of both stores and the guard gates' states.
@@ -276,21 +283,20 @@ size_t BundleDraft::get_pad_word_count(Role receiver_role, size_t ot_block_index
 }
 
 size_t BundleDraft::prefetch_ot_block(Role receiver_role, size_t ot_block_index) const {
-  const auto [range, block_index, slot] = state_->locate_ot_block(receiver_role, ot_block_index);
-  slot.prefetch_planes(receiver_role == get_role(),
-                       range.chunks->get_piece(range.record->pads, {block_index, block_index + 1}));
+  const auto [slot, planes] = state_->locate_ot_block(receiver_role, ot_block_index);
+  slot.prefetch_planes(receiver_role == get_role(), planes);
   return slot.get_pad_word_count();
 }
 
 void BundleDraft::store_sender_pads(size_t ot_block_index, OtBlockPads pads_0, OtBlockPads pads_1) {
   state_->store_ot_block(get_other_role(get_role()), ot_block_index, [&](const OtSlot& slot, MutableBytes planes) {
-    slot.store_sender_pads(pads_0, pads_1, planes);
+    return slot.store_sender_pads(pads_0, pads_1, planes);
   });
 }
 
 void BundleDraft::store_receiver_pads(size_t ot_block_index, OtBlockWords choices, OtBlockPads pads) {
   state_->store_ot_block(get_role(), ot_block_index, [&](const OtSlot& slot, MutableBytes planes) {
-    slot.store_receiver_pads(choices, pads, planes);
+    return slot.store_receiver_pads(choices, pads, planes);
   });
 }
 

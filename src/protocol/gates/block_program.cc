@@ -1,6 +1,9 @@
 #include "protocol/gates/block_program.h"
 
 #include <bit>
+#include <cstring>
+
+#include "base/check.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "protocol/gates/block_program.cc"
@@ -55,7 +58,7 @@ template <int kSize, int kStride, size_t kRowCount>
 HWY_INLINE void swap_squares(Vector (&rows)[kRowCount]) {
   const Vector mask = hn::Set(kTag, UINT32_MAX / ((1U << kSize) + 1));
   constexpr size_t kDistance = kSize / kStride;
-#pragma GCC unroll 8
+#pragma GCC unroll 32
   for (size_t index = 0; index < kRowCount; ++index) {
     if ((index & kDistance) == 0) {
       const Vector difference = hn::And(hn::Xor(hn::ShiftRight<kSize>(rows[index]), rows[index + kDistance]), mask);
@@ -103,6 +106,30 @@ HWY_INLINE void extract_plane(const uint32_t* word, unsigned bit_index, uint32_t
       bits = hn::Or(bits, hn::IfThenElseZero(is_set, hn::Set(kTag, 1U << row)));
     }
     hn::Store(bits, kTag, plane + lane);
+  }
+}
+
+// Only the low kWidth bits of each row are transposed, so 32 / kWidth rows first merge into one.
+template <int kWidth>
+void extract_low_planes(const uint32_t* word, std::span<const uint16_t> plane_indexes, uint32_t* planes) {
+  for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
+    Vector rows[kWidth];
+#pragma GCC unroll 32
+    for (int row = 0; row < int{kPlanesPerWord}; ++row) {
+      const Vector bits = hn::And(hn::Load(kTag, word + row * kLanesPerPlane + lane),
+                                  hn::Set(kTag, UINT32_MAX >> (kPlanesPerWord - kWidth)));
+      rows[row % kWidth] =
+          row < kWidth ? bits : hn::Or(rows[row % kWidth], hn::ShiftLeftSame(bits, row / kWidth * kWidth));
+    }
+    if constexpr (kWidth > 1) {
+      swap_squares<kWidth / 2, 1>(rows);
+    }
+#pragma GCC unroll 32
+    for (size_t index = 0; index < kWidth; ++index) {
+      if (index < plane_indexes.size()) {
+        hn::Store(rows[index], kTag, planes + plane_indexes[index] * kLanesPerPlane + lane);
+      }
+    }
   }
 }
 
@@ -308,20 +335,20 @@ void run_blocks(const BlockProgram& program, const TileBuffers& tile, uint32_t* 
   }
 }
 
-void extract_planes(const uint32_t* word, std::span<const uint16_t> plane_indexes, uint32_t* planes) {
-  // From this number on, one transposition is faster than separate extractions.
-  constexpr size_t kMinSlicedPlaneCount = 5;
-  if (plane_indexes.size() < kMinSlicedPlaneCount) {
-    for (size_t index = 0; index < plane_indexes.size(); ++index) {
-      extract_plane(word, index, planes + plane_indexes[index] * kLanesPerPlane);
+uint64_t extract_planes(const uint32_t* word, std::span<const uint16_t> plane_indexes, uint32_t* planes) {
+  constexpr std::array kKernels{extract_low_planes<1>, extract_low_planes<2>,  extract_low_planes<4>,
+                                extract_low_planes<8>, extract_low_planes<16>, extract_low_planes<32>};
+  kKernels[std::countr_zero(std::bit_ceil(plane_indexes.size()))](word, plane_indexes, planes);
+  uint64_t checksum = 0;
+  for (const uint16_t plane_index : plane_indexes) {
+#pragma GCC unroll 8
+    for (size_t lane = 0; lane < kLanesPerPlane; lane += 2) {
+      uint64_t pair = 0;
+      std::memcpy(&pair, planes + plane_index * kLanesPerPlane + lane, sizeof(pair));
+      checksum += pair;
     }
-    return;
   }
-  HWY_ALIGN_MAX uint32_t sliced[ring::kBlockElementCount];
-  slice_word(word, sliced);
-  for (size_t index = 0; index < plane_indexes.size(); ++index) {
-    copy_planes(sliced + index * kLanesPerPlane, 1, planes + plane_indexes[index] * kLanesPerPlane);
-  }
+  return checksum;
 }
 
 }  // namespace HWY_NAMESPACE
@@ -334,9 +361,10 @@ namespace twinfer::protocol {
 HWY_EXPORT(run_blocks);
 HWY_EXPORT(extract_planes);
 
-void scatter_planes(std::span<const uint32_t, ring::kBlockElementCount> words, std::span<const uint16_t> plane_indexes,
-                    MutableBytes planes) {
-  HWY_DYNAMIC_DISPATCH(extract_planes)(words.data(), plane_indexes, reinterpret_cast<uint32_t*>(planes.data()));
+uint64_t scatter_planes(std::span<const uint32_t, ring::kBlockElementCount> words,
+                        std::span<const uint16_t> plane_indexes, MutableBytes planes) {
+  TWINFER_CHECK(plane_indexes.size() <= kPlanesPerWord);
+  return HWY_DYNAMIC_DISPATCH(extract_planes)(words.data(), plane_indexes, reinterpret_cast<uint32_t*>(planes.data()));
 }
 
 void run_block_program(const BlockProgram& program, const TileBuffers& tile) {

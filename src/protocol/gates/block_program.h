@@ -99,7 +99,8 @@ struct TileBuffers {
 void run_block_program(const BlockProgram& program, const TileBuffers& tile);
 
 // Writes bit k of one block of `words` to the plane `plane_indexes[k]` of `planes`. Both are 64-byte aligned.
-void scatter_planes(std::span<const uint32_t, ring::kBlockElementCount> words, std::span<const uint16_t> plane_indexes,
-                    MutableBytes planes);
+// Returns the sum of the written planes' ring::compute_array_checksum().
+uint64_t scatter_planes(std::span<const uint32_t, ring::kBlockElementCount> words,
+                        std::span<const uint16_t> plane_indexes, MutableBytes planes);
 
 }  // namespace twinfer::protocol

@@ -9,60 +9,50 @@
 namespace twinfer::protocol {
 namespace {
 
-void store_pad(const OtSlot& slot, size_t pad_index, OtBlockPads pads, MutableBytes planes) {
+// Returns the checksum of the written planes.
+uint64_t store_pad(const OtSlot& slot, size_t pad_index, OtBlockPads pads, MutableBytes planes) {
   TWINFER_CHECK(pads.size() >= slot.pad_words.size() * ring::kBlockElementCount);
+  uint64_t checksum = 0;
   for (const PadWord& word : slot.pad_words) {
     const std::vector<uint16_t>& offsets = word.planes[pad_index];
     const OtBlockWords values = pads.first<ring::kBlockElementCount>();
     if (word.is_packed) {
-      ring::pack_bits(values, word.bit_count, planes.subspan(offsets[0] * kPlaneBytes, word.bit_count * kPlaneBytes));
+      const MutableBytes packed = planes.subspan(offsets[0] * kPlaneBytes, word.bit_count * kPlaneBytes);
+      ring::pack_bits(values, word.bit_count, packed);
+      checksum += ring::compute_array_checksum(packed);
     } else {
-      scatter_planes(values, offsets, planes);
+      checksum += scatter_planes(values, offsets, planes);
     }
     pads = pads.subspan(ring::kBlockElementCount);
   }
-}
-
-// Calls `visit` with each run of planes that holds bits of the slot.
-template <typename Visitor>
-void visit_plane_runs(const OtSlot& slot, bool is_receiver, Bytes planes, const Visitor& visit) {
-  if (is_receiver) {
-    visit(planes.subspan(slot.choice_plane * kPlaneBytes, kPlaneBytes));
-  }
-  for (const PadWord& word : slot.pad_words) {
-    for (const std::vector<uint16_t>& first_planes : word.planes) {
-      for (const uint16_t first_plane : first_planes) {
-        visit(planes.subspan(first_plane * kPlaneBytes, word.get_run_plane_count() * kPlaneBytes));
-      }
-    }
-  }
+  return checksum;
 }
 
 }  // namespace
 
-void OtSlot::store_sender_pads(OtBlockPads pads_0, OtBlockPads pads_1, MutableBytes planes) const {
-  store_pad(*this, 0, pads_0, planes);
-  store_pad(*this, 1, pads_1, planes);
+uint64_t OtSlot::store_sender_pads(OtBlockPads pads_0, OtBlockPads pads_1, MutableBytes planes) const {
+  return store_pad(*this, 0, pads_0, planes) + store_pad(*this, 1, pads_1, planes);
 }
 
-void OtSlot::store_receiver_pads(OtBlockWords choices, OtBlockPads pads, MutableBytes planes) const {
-  scatter_planes(choices, {&choice_plane, 1}, planes);
-  store_pad(*this, 0, pads, planes);
-}
-
-uint64_t OtSlot::compute_checksum(bool is_receiver, Bytes planes) const {
-  uint64_t checksum = 0;
-  visit_plane_runs(*this, is_receiver, planes, [&](Bytes run) { checksum += ring::compute_array_checksum(run); });
-  return checksum;
+uint64_t OtSlot::store_receiver_pads(OtBlockWords choices, OtBlockPads pads, MutableBytes planes) const {
+  return scatter_planes(choices, {&choice_plane, 1}, planes) + store_pad(*this, 0, pads, planes);
 }
 
 void OtSlot::prefetch_planes(bool is_receiver, Bytes planes) const {
-  visit_plane_runs(*this, is_receiver, planes, [](Bytes run) {
-    for (size_t offset = 0; offset < run.size(); offset += kPlaneBytes) {
-      __builtin_prefetch(&run[offset], 1, 2);
+  const auto prefetch_run = [&](size_t first_plane, size_t plane_count) {
+    for (size_t plane = first_plane; plane < first_plane + plane_count; ++plane) {
+      __builtin_prefetch(&planes[plane * kPlaneBytes], 1, 2);
       asm volatile("");  // GCC 12 deletes the calls of a function that only prefetches.
     }
-  });
+  };
+  prefetch_run(choice_plane, is_receiver ? 1 : 0);
+  for (const PadWord& word : pad_words) {
+    for (const std::vector<uint16_t>& first_planes : word.planes) {
+      for (const uint16_t first_plane : first_planes) {
+        prefetch_run(first_plane, word.get_run_plane_count());
+      }
+    }
+  }
 }
 
 bool OtGateCost::is_feasible() const {

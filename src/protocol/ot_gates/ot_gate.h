@@ -61,11 +61,9 @@ struct OtSlot {
   std::vector<PadWord> pad_words;
 
   size_t get_pad_word_count() const { return std::max<size_t>(pad_words.size(), 1); }
-  // `planes` is one block of the side's pads.
-  void store_sender_pads(OtBlockPads pads_0, OtBlockPads pads_1, MutableBytes planes) const;
-  void store_receiver_pads(OtBlockWords choices, OtBlockPads pads, MutableBytes planes) const;
-  // Of the planes that one of those two has written.
-  uint64_t compute_checksum(bool is_receiver, Bytes planes) const;
+  // `planes` is one block of the side's pads. Both return the checksum of the planes that they have written.
+  uint64_t store_sender_pads(OtBlockPads pads_0, OtBlockPads pads_1, MutableBytes planes) const;
+  uint64_t store_receiver_pads(OtBlockWords choices, OtBlockPads pads, MutableBytes planes) const;
   void prefetch_planes(bool is_receiver, Bytes planes) const;
 };
 
