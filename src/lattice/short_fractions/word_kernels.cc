@@ -26,12 +26,20 @@ constexpr size_t kBlockVectorCount = kVectorSize == kLaneCount ? 2 : 1;
 // The weights of this many terms stay in the first-level cache.
 constexpr size_t kBlockTermCount = 128;
 
+// Up to this many bits, AVX2 multiplies the high parts of words in 16-bit lanes.
+constexpr unsigned kSplitProductBits = 48;
+
 // Calls `visit` with the width of the fastest multiplication that has `product_bits`.
 template <typename Visitor>
 void visit_multiplier([[maybe_unused]] unsigned product_bits, const Visitor& visit) {
 #if HWY_TARGET == HWY_AVX3_DL
   if (product_bits <= 52) {
     visit(std::integral_constant<unsigned, 52>());
+    return;
+  }
+#elif HWY_TARGET == HWY_AVX2
+  if (product_bits <= kSplitProductBits) {
+    visit(std::integral_constant<unsigned, kSplitProductBits>());
     return;
   }
 #endif
@@ -42,13 +50,13 @@ HWY_INLINE Words load_words(const uint64_t* words) { return hn::LoadU(WordTag(),
 HWY_INLINE void store_words(Words values, uint64_t* words) { hn::StoreU(values, WordTag(), words); }
 
 #if HWY_TARGET == HWY_AVX2
+// With Highway's types, GCC keeps two copies of each accumulator and spills some.
+using Lanes = uint64_t __attribute__((vector_size(32)));
+using Halves = uint32_t __attribute__((vector_size(32)));
+
 // One 32-bit multiplication gives both products of a low and a high half. They are combined only at the end.
 template <unsigned kProductBits>
 struct Accumulator {
-  // With Highway's types, GCC keeps two copies of each accumulator and spills some.
-  using Lanes = uint64_t __attribute__((vector_size(32)));
-  using Halves = uint32_t __attribute__((vector_size(32)));
-
   HWY_INLINE void clear_sum() {
     low_products = Lanes{};
     cross_products = Halves{};
@@ -122,15 +130,126 @@ HWY_INLINE void multiply_rows(ring::Range rows, const RowGetter& get_row, const 
   }
 }
 
+#if HWY_TARGET == HWY_AVX2
+// Modulo 2^48, a product is that of the low 32 bits, plus 2^32 times two products of 16 bits. One vpmaddwd gives both
+// of those for 8 channels. That takes 13 operations per row and term, where Accumulator takes 17.
+class SplitMultiplier {
+ public:
+  // `weights` outlives the next call.
+  HWY_INLINE void load_weights(const uint64_t* weights, size_t term_count) {
+    weights_ = weights;
+    term_count_ = term_count;
+    // Bits 0 to 15 and 32 to 47 of two vectors of weights go to the even and to the odd 32-bit lanes.
+    const __m256i to_even = _mm256_broadcastsi128_si256(_mm_setr_epi32(0x05040100, -1, 0x0d0c0908, -1));
+    const __m256i to_odd = _mm256_slli_epi64(to_even, 32) | _mm256_set1_epi64x(UINT32_MAX);
+    for (size_t index = 0; index < term_count * kPanelWidth; index += 2 * kVectorSize) {
+      const __m256i pairs = _mm256_shuffle_epi8(load_words(weights + index).raw, to_even) |
+                            _mm256_shuffle_epi8(load_words(weights + index + kVectorSize).raw, to_odd);
+      store_words(Words{pairs}, &cross_weights_[index / 2]);
+    }
+  }
+
+  template <size_t kRowCount = 6, typename RowGetter, typename OffsetGetter, typename Store>
+  HWY_INLINE void multiply_rows(ring::Range rows, const RowGetter& get_row, const OffsetGetter& get_offset,
+                                const Store& store) const {
+    for (; rows.get_size() >= kRowCount; rows.begin += kRowCount) {
+      const uint64_t* inputs[kRowCount];
+#pragma GCC unroll 6
+      for (size_t row = 0; row < kRowCount; ++row) {
+        inputs[row] = get_row(rows.begin + row);
+      }
+      Halves cross_sums[kRowCount][2];
+      sum_products<kPanelWidth / 2>(inputs, get_offset, cross_weights_.data(), cross_sums);
+#pragma GCC unroll 1
+      for (size_t half = 0; half < 2; ++half) {
+        Lanes low_sums[kRowCount][2];
+        sum_products<kPanelWidth>(inputs, get_offset, weights_ + half * kLaneCount, low_sums);
+#pragma GCC unroll 6
+        for (size_t row = 0; row < kRowCount; ++row) {
+          const auto pairs = reinterpret_cast<Lanes>(cross_sums[row][half]);
+          store(rows.begin + row, half * kLaneCount, to_words(low_sums[row][0] + (pairs << 32)));
+          store(rows.begin + row, half * kLaneCount + kVectorSize,
+                to_words(low_sums[row][1] + (pairs & ~uint64_t{UINT32_MAX})));
+        }
+      }
+    }
+    if constexpr (kRowCount > 1) {
+      multiply_rows<kRowCount * 2 / 3>(rows, get_row, get_offset, store);
+    }
+  }
+
+ private:
+  static HWY_INLINE Words to_words(Lanes lanes) { return Words{reinterpret_cast<__m256i>(lanes)}; }
+
+  // The low products if Sum is Lanes, and otherwise the cross products.
+  template <size_t kTermStride, typename Sum, size_t kRowCount, typename OffsetGetter>
+  HWY_INLINE void sum_products(const uint64_t* const (&inputs)[kRowCount], const OffsetGetter& get_offset,
+                               const uint64_t* weights, Sum (&results)[kRowCount][2]) const {
+    constexpr bool kIsLow = std::is_same_v<Sum, Lanes>;
+    Sum sums[kRowCount][2] = {};
+#pragma GCC unroll 2
+    for (size_t term = 0; term < term_count_; ++term) {
+      const size_t offset = get_offset(term);
+      const __m256i factors[2] = {load_words(weights + term * kTermStride).raw,
+                                  load_words(weights + term * kTermStride + kVectorSize).raw};
+#pragma GCC unroll 6
+      for (size_t row = 0; row < kRowCount; ++row) {
+        __m256i input = broadcast_word(inputs[row][offset]).raw;
+        if constexpr (!kIsLow) {
+          input = _mm256_shuffle_epi8(input, _mm256_set1_epi32(0x01000504));
+        }
+#pragma GCC unroll 2
+        for (size_t index = 0; index < 2; ++index) {
+          sums[row][index] += reinterpret_cast<Sum>(kIsLow ? _mm256_mul_epu32(input, factors[index])
+                                                           : _mm256_madd_epi16(input, factors[index]));
+          asm("" : "+x"(sums[row][index]));  // GCC would compute all products first, and spill them.
+        }
+      }
+    }
+#pragma GCC unroll 12
+    for (size_t index = 0; index < 2 * kRowCount; ++index) {
+      results[index / 2][index % 2] = sums[index / 2][index % 2];
+    }
+  }
+
+  const uint64_t* weights_ = nullptr;
+  size_t term_count_ = 0;
+  ring::WideRingArray cross_weights_{kBlockTermCount * kPanelWidth / 2};
+};
+#endif
+
+// Multiplies rows of inputs by the weights of at most kBlockTermCount terms.
+template <unsigned kProductBits>
+struct Multiplier {
+  HWY_INLINE void load_weights(const uint64_t* new_weights, size_t new_term_count) {
+    weights = new_weights;
+    term_count = new_term_count;
+  }
+  template <typename RowGetter, typename OffsetGetter, typename Store>
+  HWY_INLINE void multiply_rows(ring::Range rows, const RowGetter& get_row, const OffsetGetter& get_offset,
+                                const Store& store) const {
+    HWY_NAMESPACE::multiply_rows<kProductBits>(rows, get_row, get_offset, weights, term_count, store);
+  }
+
+  const uint64_t* weights = nullptr;
+  size_t term_count = 0;
+};
+#if HWY_TARGET == HWY_AVX2
+template <>
+struct Multiplier<kSplitProductBits> : SplitMultiplier {};
+#endif
+
 template <unsigned kProductBits>
 void convolve_directly(const WordProduct& product, std::span<const size_t> input_offsets, uint64_t* sums) {
   const uint64_t mask = ring::get_ring_mask<uint64_t>(product.product_bits);
+  Multiplier<kProductBits> multiplier;
   for (size_t first = 0; first < input_offsets.size(); first += kBlockTermCount) {
-    multiply_rows<kProductBits>(
+    multiplier.load_weights(product.weights + first * kPanelWidth,
+                            std::min(kBlockTermCount, input_offsets.size() - first));
+    multiplier.multiply_rows(
         {0, product.window_origins.size()},
         [=](size_t row) { return product.input + product.window_origins[row] * product.input_pixel_size; },
-        [offsets = &input_offsets[first]](size_t term) { return offsets[term]; }, product.weights + first * kPanelWidth,
-        std::min(kBlockTermCount, input_offsets.size() - first),
+        [offsets = &input_offsets[first]](size_t term) { return offsets[term]; },
         [=](size_t row, size_t channel, Words values) HWY_ATTR {
           add_words(hn::ShiftLeftSame(values & broadcast_word(mask), static_cast<int>(product.shift)),
                     sums + product.output_pixels[row] * kPanelWidth + channel);
@@ -225,6 +344,7 @@ class WinogradKernel {
 
   template <unsigned kProductBits>
   void add_outputs(uint64_t* sums) {
+    Multiplier<kProductBits> multiplier;
     for (size_t first_tile = 0; first_tile < tile_count_; first_tile += group_size_) {
       const size_t tile_count = std::min(group_size_, tile_count_ - first_tile);
       for (size_t channel = 0; channel < window_.channel_count; channel += kSliceDepth) {
@@ -233,7 +353,7 @@ class WinogradKernel {
         for (size_t index = 0; index < tile_count; ++index) {
           transform_input(first_tile + index, channels, &inputs_[index * kSliceDepth]);
         }
-        multiply_slice<kProductBits>(tile_count, channels);
+        multiply_slice(multiplier, tile_count, channels);
       }
       for (size_t index = 0; index < tile_count; ++index) {
         transform_output(first_tile + index, &products_[index * kPanelWidth], sums);
@@ -289,14 +409,14 @@ class WinogradKernel {
   }
 
   template <unsigned kProductBits>
-  HWY_NOINLINE void multiply_slice(size_t tile_count, ring::Range channels) {
+  HWY_NOINLINE void multiply_slice(Multiplier<kProductBits>& multiplier, size_t tile_count, ring::Range channels) {
     for (size_t point = 0; point < kPointCount * kPointCount; ++point) {
       prefetch_next_slice(point, channels.end);
       const uint64_t* inputs = &inputs_[point * input_stride_];
       uint64_t* products = &products_[point * product_stride_];
-      multiply_rows<kProductBits>(
+      multiplier.load_weights(&weights_[point * kWeightStride], channels.get_size());
+      multiplier.multiply_rows(
           {0, tile_count}, [=](size_t tile) { return inputs + tile * kSliceDepth; }, [](size_t term) { return term; },
-          &weights_[point * kWeightStride], channels.get_size(),
           [=](size_t tile, size_t channel, Words values) HWY_ATTR {
             uint64_t* output = products + tile * kPanelWidth + channel;
             store_words(channels.begin == 0 ? values : values + load_words(output), output);
