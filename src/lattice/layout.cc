@@ -309,7 +309,8 @@ bool Layout::has_direct_digests(const Panel& panel) const {
 }
 
 bool Layout::has_dense_window(const Panel& panel) const {
-  return panel.input_channels.get_size() % kLaneCount == 0 &&
+  return get_opening(panel).get_slice_depth() == kLaneCount && panel.input_channels.begin % kLaneCount == 0 &&
+         panel.input_channels.end % kLaneCount == 0 &&
          std::ranges::all_of(get_product(panel).axes, [](const ProductAxis& axis) {
            return axis.taps.get_size() == 3 && axis.stride == 1 && axis.dilation == 1 && axis.outputs.get_size() >= 3;
          });

@@ -116,6 +116,12 @@ struct Opening {
 
   size_t get_tile_count() const { return axes[0].tile_count * axes[1].tile_count; }
   size_t get_tile_pixel_count() const { return axes[0].extent * axes[1].extent + shared_padding_count; }
+  // With short fractions, a tile is indexed by slice, by pixel and then by this many channels. A kernel reads a few
+  // channels of many pixels, which would otherwise share the cache's sets.
+  size_t get_slice_depth() const { return shape.channel_count % kLaneCount == 0 ? kLaneCount : shape.channel_count; }
+  size_t find_slice_index(size_t channel) const {
+    return channel / get_slice_depth() * get_slice_depth() * get_tile_pixel_count() + channel % get_slice_depth();
+  }
   size_t get_batch_count() const { return ring::divide_rounding_up(polynomial_count, kLaneCount); }
   std::array<size_t, 2> split_tile_index(size_t tile_index) const {
     return {tile_index / axes[1].tile_count, tile_index % axes[1].tile_count};

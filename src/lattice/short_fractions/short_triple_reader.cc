@@ -26,6 +26,21 @@ FloatArray add_digests(const Layout& layout, Bytes own, Bytes received, const La
   return spectra;
 }
 
+// Of each of a panel's terms in a tile, from the window's origin.
+std::vector<size_t> list_input_offsets(const Layout& layout, const Panel& panel) {
+  const Opening& opening = layout.get_opening(panel);
+  const std::vector<uint32_t> tap_offsets = layout.list_tap_offsets(layout.get_product(panel));
+  const size_t channel_count = panel.input_channels.get_size();
+  std::vector<size_t> offsets(layout.count_terms(panel));
+  for (size_t channel = 0; channel < channel_count; ++channel) {
+    const size_t slice_index = opening.find_slice_index(panel.input_channels.begin + channel);
+    for (size_t tap = 0; tap < tap_offsets.size(); ++tap) {
+      offsets[tap * channel_count + channel] = tap_offsets[tap] * opening.get_slice_depth() + slice_index;
+    }
+  }
+  return offsets;
+}
+
 }  // namespace
 
 void OwnMessages::keep_message(size_t task_index, Bytes message) {
@@ -67,6 +82,7 @@ ShortTripleReader::ShortTripleReader(const ShortBundleWriter& writer, const Dige
 }
 
 void ShortTripleReader::run_task(size_t task_index, Bytes received, const ProductSink& sink) {
+  FloatArray scratch;  // Wiped once per task.
   own_messages_.visit_steps(task_index, received, [&](const Step& step, Bytes own, Bytes part) {
     if (step.kind == StepKind::kExchangeKeys) {
       const FloatArray batch = add_digests(layout_, own, part, layout_.get_dropped_key_bits(step.index));
@@ -74,7 +90,7 @@ void ShortTripleReader::run_task(size_t task_index, Bytes received, const Produc
     } else if (step.kind == StepKind::kExchangeSamples) {
       read_samples(step, own, part);
     } else if (step.kind == StepKind::kMultiplyPolynomials) {
-      multiply_polynomials(step);
+      multiply_polynomials(step, scratch);
     } else if (step.kind == StepKind::kConvolveFractions) {
       convolve_tile(step);
     } else if (step.kind == StepKind::kCheckPanel) {
@@ -103,9 +119,14 @@ void ShortTripleReader::read_samples(const Step& step, Bytes own, Bytes received
   BitReader own_reader(own);
   BitReader partner_reader(received);
   uint64_t checksum = 0;
+  const size_t slice_depth = opening.get_slice_depth();
+  std::vector<size_t> slice_indices(channel_count);
+  for (size_t channel = 0; channel < channel_count; ++channel) {
+    slice_indices[channel] = opening.find_slice_index(channel);
+  }
   visit_samples(opening, step, [&](const TilePixel& pixel, size_t pixel_index, ring::Range channels, size_t) {
-    uint64_t* values = tile + pixel_index * channel_count;
-    prefetch_element(values, kPrefetchPixelCount * channel_count + channels.begin);
+    uint64_t* values = tile + pixel_index * slice_depth;
+    prefetch_element(values, kPrefetchPixelCount * slice_depth + slice_indices[channels.begin]);
     for (size_t channel = channels.begin; channel < channels.end; ++channel) {
       // Each party's field exceeds its fraction by 1/2.
       uint64_t value = own_reader.read_field(fraction_bits) + partner_reader.read_field(fraction_bits) -
@@ -113,14 +134,14 @@ void ShortTripleReader::read_samples(const Step& step, Bytes own, Bytes received
       if (!pixel.is_owned) {
         value += (own_reader.read_field(ring_bits) + partner_reader.read_field(ring_bits)) << fraction_bits;
       }
-      values[channel] = value;
+      values[slice_indices[channel]] = value;
       checksum += value;
     }
   });
   checksum_.add_checksum(checksum);
 }
 
-void ShortTripleReader::multiply_polynomials(const Step& step) {
+void ShortTripleReader::multiply_polynomials(const Step& step, FloatArray& batch) {
   const Panel& panel = layout_.panels[step.index];
   const Opening& opening = layout_.get_opening(panel);
   const size_t key_index = opening.first_key_index + step.part_index;
@@ -129,7 +150,9 @@ void ShortTripleReader::multiply_polynomials(const Step& step) {
   for (uint32_t& origin : outputs.window_origins) {
     origin = origin < half_count ? 2 * origin : 2 * (origin - half_count) + 1;
   }
-  FloatArray batch(layout_.get_batch_size());
+  if (batch.empty()) {
+    batch = FloatArray(layout_.get_batch_size());
+  }
   uint64_t* sums = sums_.begin_update(panel, outputs.output_pixels);
   for (size_t index = 0; index * kLaneCount < panel.output_channels.get_size(); ++index) {
     subtract_spectra(writer_.get_mask().get_blinding_secrets(step.index, index),
@@ -151,8 +174,8 @@ void ShortTripleReader::convolve_tile(const Step& step) {
   const TileOutputs outputs = layout_.list_tile_outputs(product, step.part_index);
   const WordProduct operands{
       .weights = writer_.get_mask().get_weight_words(step.index),
-      .input = &tiles_[product.opening_index][first_pixel_index * channel_count + panel.input_channels.begin],
-      .input_pixel_size = channel_count,
+      .input = &tiles_[product.opening_index][first_pixel_index * channel_count],
+      .input_pixel_size = opening.get_slice_depth(),
       .window_origins = std::span(outputs.window_origins).subspan(step.range.begin, step.range.get_size()),
       .output_pixels = std::span(outputs.output_pixels).subspan(step.range.begin, step.range.get_size()),
       .product_bits = layout_.layers[product.use.layer_index].ring_bits + opening.precision.fraction_bits,
@@ -161,17 +184,10 @@ void ShortTripleReader::convolve_tile(const Step& step) {
   if (layout_.has_dense_window(panel)) {
     convolve_dense_window(
         operands,
-        {panel.input_channels.get_size(), opening.axes[1].extent, opening.get_tile_pixel_count(), outputs.column_count},
+        {panel.input_channels, opening.axes[1].extent, opening.get_tile_pixel_count(), outputs.column_count},
         sums);
   } else {
-    std::vector<size_t> input_offsets;
-    input_offsets.reserve(layout_.count_terms(panel));
-    for (const size_t tap_offset : layout_.list_tap_offsets(product)) {
-      for (size_t channel = 0; channel < panel.input_channels.get_size(); ++channel) {
-        input_offsets.push_back(tap_offset * channel_count + channel);
-      }
-    }
-    convolve_words(operands, input_offsets, sums);
+    convolve_words(operands, list_input_offsets(layout_, panel), sums);
   }
   sums_.end_update(panel, operands.output_pixels);
 }

@@ -65,7 +65,7 @@ class ShortTripleReader {
 
  private:
   void read_samples(const Step& step, Bytes own, Bytes received);
-  void multiply_polynomials(const Step& step);
+  void multiply_polynomials(const Step& step, FloatArray& batch);
   void convolve_tile(const Step& step);
 
   const ShortBundleWriter& writer_;
@@ -73,7 +73,7 @@ class ShortTripleReader {
   const Layout& layout_;
   OwnMessages own_messages_;
   std::vector<FloatArray> keys_;
-  // By opening: psi times 2^fraction_bits, indexed by tile, pixel and channel.
+  // By opening: psi times 2^fraction_bits, indexed by tile and then as Opening::get_slice_depth() says.
   std::vector<ring::WideRingArray> tiles_;
   ProductSums<uint32_t> sums_;
   ring::ChecksumBalance checksum_;  // Of `keys_` and `tiles_`, plus the number of damaged arrays of the mask.

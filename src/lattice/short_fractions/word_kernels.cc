@@ -347,11 +347,11 @@ class WinogradKernel {
     Multiplier<kProductBits> multiplier;
     for (size_t first_tile = 0; first_tile < tile_count_; first_tile += group_size_) {
       const size_t tile_count = std::min(group_size_, tile_count_ - first_tile);
-      for (size_t channel = 0; channel < window_.channel_count; channel += kSliceDepth) {
-        const ring::Range channels{channel, std::min(channel + kSliceDepth, window_.channel_count)};
+      for (size_t channel = 0; channel < window_.channels.get_size(); channel += kSliceDepth) {
+        const ring::Range channels{channel, std::min(channel + kSliceDepth, window_.channels.get_size())};
         transform_weights(channels);
-        for (size_t index = 0; index < tile_count; ++index) {
-          transform_input(first_tile + index, channels, &inputs_[index * kSliceDepth]);
+        for (size_t first = channels.begin; first < channels.end; first += kLaneCount) {
+          transform_inputs({first_tile, first_tile + tile_count}, first, &inputs_[first - channels.begin]);
         }
         multiply_slice(multiplier, tile_count, channels);
       }
@@ -379,7 +379,7 @@ class WinogradKernel {
 
   HWY_NOINLINE void transform_weights(ring::Range channels) {
     const uint64_t* weights = product_.weights + channels.begin * kPanelWidth;
-    const size_t tap_size = window_.channel_count * kPanelWidth;
+    const size_t tap_size = window_.channels.get_size() * kPanelWidth;
     uint64_t* output = weights_.data();
     for (size_t index = 0; index < channels.get_size() * kPanelWidth; index += kVectorSize) {
       transform_square<3, kPointCount>(
@@ -390,21 +390,28 @@ class WinogradKernel {
     }
   }
 
-  HWY_NOINLINE void transform_input(size_t tile, ring::Range channels, uint64_t* output) const {
-    // Only unused outputs depend on a pixel outside their windows, so any value may take its position.
-    const size_t origin = product_.window_origins[get_first_output(tile)];
-    const uint64_t* pixels[kPointCount][kPointCount];
-    for (size_t y = 0; y < kPointCount; ++y) {
-      for (size_t x = 0; x < kPointCount; ++x) {
-        const size_t pixel = std::min(origin + y * window_.input_row_size + x, window_.input_pixel_count - 1);
-        pixels[y][x] = product_.input + pixel * product_.input_pixel_size + channels.begin;
+  // Of the kLaneCount channels from `first_channel` on.
+  HWY_NOINLINE void transform_inputs(ring::Range tiles, size_t first_channel, uint64_t* output) const {
+    const size_t slice_size = window_.input_pixel_count * kLaneCount;
+    const uint64_t* slice = product_.input + (window_.channels.begin + first_channel) * window_.input_pixel_count;
+    const size_t row_size = window_.input_row_size * kLaneCount;
+    const auto transform_tile = [&](const auto& find_input) HWY_ATTR {
+      for (size_t lane = 0; lane < kLaneCount; lane += kVectorSize) {
+        transform_square<kPointCount, kPointCount>(
+            evaluate_inputs, [&](size_t y, size_t x) HWY_ATTR { return load_words(slice + find_input(y, x) + lane); },
+            [=, stride = input_stride_](size_t y, size_t x, Words values)
+                HWY_ATTR { store_words(values, output + (y * kPointCount + x) * stride + lane); });
       }
-    }
-    for (size_t index = 0; index < channels.get_size(); index += kVectorSize) {
-      transform_square<kPointCount, kPointCount>(
-          evaluate_inputs, [&](size_t y, size_t x) HWY_ATTR { return load_words(pixels[y][x] + index); },
-          [=, stride = input_stride_](size_t y, size_t x, Words values)
-              HWY_ATTR { store_words(values, output + (y * kPointCount + x) * stride + index); });
+    };
+    for (size_t tile = tiles.begin; tile < tiles.end; ++tile, output += kSliceDepth) {
+      const size_t origin = product_.window_origins[get_first_output(tile)] * kLaneCount;
+      const auto find_input = [=](size_t y, size_t x) { return origin + y * row_size + x * kLaneCount; };
+      if (find_input(kPointCount - 1, kPointCount - 1) < slice_size) {
+        transform_tile(find_input);
+      } else {
+        // Only unused outputs depend on a pixel outside their windows, so any value may take its position.
+        transform_tile([&](size_t y, size_t x) { return std::min(find_input(y, x), slice_size - kLaneCount); });
+      }
     }
   }
 
@@ -428,7 +435,7 @@ class WinogradKernel {
   HWY_INLINE void prefetch_next_slice(size_t point, size_t first_channel) const {
     constexpr size_t kPointsPerTap = kPointCount * kPointCount / kTapCount;
     constexpr size_t kWordCount = kSliceDepth * kPanelWidth / kPointsPerTap;
-    const size_t first_index = (point / kPointsPerTap * window_.channel_count + first_channel) * kPanelWidth +
+    const size_t first_index = (point / kPointsPerTap * window_.channels.get_size() + first_channel) * kPanelWidth +
                                point % kPointsPerTap * kWordCount;
     for (size_t index = 0; index < kWordCount; index += kLaneCount) {
       prefetch_element(product_.weights, first_index + index);
@@ -498,7 +505,7 @@ void convolve_words(const WordProduct& product, std::span<const size_t> input_of
 
 void convolve_dense_window(const WordProduct& product, const DenseWindow& window, uint64_t* sums) {
   TWINFER_CHECK(product.product_bits + kWinogradExtraBits <= 64 && product.shift >= kWinogradExtraBits &&
-                window.channel_count % kLaneCount == 0 &&
+                (window.channels.begin | window.channels.end) % kLaneCount == 0 && product.input_pixel_size == kLaneCount &&
                 product.window_origins.size() % window.output_column_count == 0);
   HWY_DYNAMIC_DISPATCH(convolve_dense_window_on_target)(product, window, sums);
 }

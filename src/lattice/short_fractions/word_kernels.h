@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <span>
 
+#include "ring/range.h"
+
 namespace twinfer::lattice {
 
 // Each output is reduced modulo 2^product_bits, shifted left by `shift`, and added to
@@ -27,9 +29,10 @@ inline constexpr size_t kWinogradTileSize = 4;
 // Winograd's algorithm computes each output times 2^kWinogradExtraBits.
 inline constexpr unsigned kWinogradExtraBits = 2;
 
-// A window of 3x3 pixels with stride 1, whose terms are ordered by tap and then by channel.
+// A window of 3x3 pixels with stride 1, whose terms are ordered by tap and then by channel. The input is indexed by
+// slices of kLaneCount channels, by pixel and then by channel.
 struct DenseWindow {
-  size_t channel_count = 0;  // A multiple of kLaneCount.
+  ring::Range channels;  // Whole slices.
   size_t input_row_size = 0;
   size_t input_pixel_count = 0;
   size_t output_column_count = 0;  // The outputs are whole rows of this size.
