@@ -19,6 +19,9 @@ class DigestBatches {
   std::span<const double> get_batch(size_t panel_index, size_t batch_index) const {
     return panels_[panel_index][batch_index].values;
   }
+  uint64_t get_checksum(size_t panel_index, size_t batch_index) const {
+    return panels_[panel_index][batch_index].checksum;
+  }
   // Compares a panel's digests, and its part of `secrets`, with their checksums.
   template <ring::RingWord Word>
   size_t count_damaged_arrays(const PanelSecrets<Word>& secrets, size_t panel_index) const {

@@ -102,8 +102,8 @@ struct BundleDraft::State {
 
   struct Direction {
     std::vector<OtRange> ranges;
-    // For each kBlocksPerGroup OT blocks: the range of the first. The LPN code evicts these tables from the cache between
-    // two blocks, so each further step of a search would be a cache miss.
+    // For each kBlocksPerGroup OT blocks: the range of the first. The LPN code evicts these tables from the cache
+    // between two blocks, so each further step of a search would be a cache miss.
     std::vector<uint32_t> range_indexes;
     std::vector<uint8_t> is_stored;
   };

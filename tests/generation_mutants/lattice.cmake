@@ -51,7 +51,9 @@ add_test_mutant(understated_norm model SharingRefusesAnUnderstated model/sharing
                 "verify_weight_norms(model.manifest.program, model.parameters)" "Status()")
 add_test_mutant(independent_short_uses lattice RepeatedUsesWithEqualWeights lattice/noise.cc "contribution.uses.size()" "1")
 add_test_mutant(unchecked_panel supply AFlippedBitInAnyArrayOfAMask lattice/short_fractions/short_triple_reader.cc
-                "digests_.count_damaged_arrays(writer_.get_mask(), step.index)" "0")
+                "has_intact_panel(step.index) ? 0 : 1" "has_intact_panel(step.index) ? 0 : 0")
+add_test_mutant(unchecked_digests supply AFlippedBitInAnyArrayOfAMask lattice/short_fractions/short_triple_reader.cc
+                "get_checksum(step.index, index) ? 0 : 1" "get_checksum(step.index, index) ? 0 : 0")
 add_test_mutant(narrow_scale lattice RandomNetworksAreExact lattice/triple_reader.cc
                 "static_cast<int>(opening.ring_bits)"
                 "layout_.layers[layout_.get_product(panel).use.layer_index].ring_bits")

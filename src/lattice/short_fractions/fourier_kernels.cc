@@ -3,6 +3,7 @@
 #include <bit>
 #include <complex>
 #include <numbers>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -100,14 +101,32 @@ HWY_INLINE void visit_vectors(size_t first, size_t size, const Visitor& visit) {
   }
 }
 
-// Two levels of butterflies on one block.
+// Values that the caller reads after a transform. They come from memory during its butterflies.
+struct Prefetcher {
+  HWY_INLINE void prefetch_slot() {
+    if (position < end) {
+      prefetch_element(position, 0);
+      prefetch_element(position, kLaneCount);
+      position += kSlotSize;
+    }
+  }
+
+  const double* position = nullptr;
+  const double* end = nullptr;
+};
+
+// Two levels of butterflies on one block. Returns what remains of `prefetcher`.
 template <bool kIsForward>
-HWY_INLINE void apply_levels(const double* roots, double* block, size_t size, size_t block_index) {
+HWY_INLINE Prefetcher apply_levels(const double* roots, double* block, size_t size, size_t block_index,
+                                   Prefetcher prefetcher = {}) {
   const size_t quarter = size / 4;
   const Complex outer = broadcast_complex(roots, block_index);
   const Complex lower = broadcast_complex(roots, 2 * block_index);
   const Complex upper = multiply_by_i(lower);
   visit_vectors(0, quarter, [&](size_t offset) HWY_ATTR {
+    if (offset % kSlotSize == 0) {
+      prefetcher.prefetch_slot();
+    }
     double* item = block + offset;
     Complex first = load_complex(item);
     Complex second = load_complex(item + quarter);
@@ -129,22 +148,24 @@ HWY_INLINE void apply_levels(const double* roots, double* block, size_t size, si
     store_complex(third, item + 2 * quarter);
     store_complex(fourth, item + 3 * quarter);
   });
+  return prefetcher;
 }
 
 // Depth first. Calls `finish` with the offset and size of each completed leaf.
 template <typename Visitor>
 void split_block(const double* roots, double* batch, size_t offset, size_t size, size_t block_index,
-                 const Visitor& finish) {
+                 Prefetcher& prefetcher, const Visitor& finish) {
   if (size > kLeafSize) {
-    apply_levels<true>(roots, batch + offset, size, block_index);
+    prefetcher = apply_levels<true>(roots, batch + offset, size, block_index, prefetcher);
     for (size_t part = 0; part < 4; ++part) {
-      split_block(roots, batch, offset + part * (size / 4), size / 4, 4 * block_index + part, finish);
+      split_block(roots, batch, offset + part * (size / 4), size / 4, 4 * block_index + part, prefetcher, finish);
     }
     return;
   }
   for (size_t block_count = 1, block_size = size; block_size > kSlotSize; block_count *= 4, block_size /= 4) {
     for (size_t block = 0; block < block_count; ++block) {
-      apply_levels<true>(roots, batch + offset + block * block_size, block_size, block_index * block_count + block);
+      prefetcher = apply_levels<true>(roots, batch + offset + block * block_size, block_size,
+                                      block_index * block_count + block, prefetcher);
     }
   }
   finish(offset, size);
@@ -152,7 +173,7 @@ void split_block(const double* roots, double* batch, size_t offset, size_t size,
 
 // `load` returns the coefficients from an index of the batch on.
 template <typename Loader, typename Visitor>
-void transform_forward(const Loader& load, std::span<double> batch, const Visitor& finish) {
+void transform_forward(const Loader& load, std::span<double> batch, const Visitor& finish, Prefetcher prefetcher = {}) {
   const double* roots = get_roots();
   const size_t half = batch.size() / 2;
   double* values = batch.data();
@@ -165,8 +186,8 @@ void transform_forward(const Loader& load, std::span<double> batch, const Visito
     store_complex(first, values + offset);
     store_complex(second, values + offset + half);
   });
-  split_block(roots, values, 0, half, 2, finish);
-  split_block(roots, values, half, half, 3, finish);
+  split_block(roots, values, 0, half, 2, prefetcher, finish);
+  split_block(roots, values, half, half, 3, prefetcher, finish);
 }
 
 // `size` is a power of two. Calls `prepare` with the offset and size of each leaf before it is read.
@@ -287,15 +308,17 @@ void split_words_on_target(int ring_bits, int fraction_bits, std::span<uint64_t>
   }
 }
 
-void subtract_spectra_on_target(const int8_t* secrets, const ProductOperands& operands, size_t stride,
-                                std::span<double> batch) {
+uint64_t subtract_spectra_on_target(const int8_t* secrets, const ProductOperands& operands, size_t stride,
+                                    std::span<double> batch) {
   // The sum of `stride` consecutive values is a value of the polynomial of every stride-th coefficient. Each sum
   // overwrites a value that has been read.
   const double* digests = operands.digests.data();
   const double* key = operands.key.data();
   const double* secret = operands.secret.data();
   double* values = batch.data();
-  const auto multiply_leaf = [=](size_t first, size_t size) HWY_ATTR {
+  std::array<uint64_t, kVectorSize> checksums{};
+  const auto multiply_leaf = [=, &checksums](size_t first, size_t size) HWY_ATTR {
+    Words checksum = hn::Zero(WordTag());
     const size_t run_size = std::min(size, stride * kSlotSize);
     for (size_t run = first; run < first + size; run += run_size) {
       for (size_t lane = 0; lane < kLaneCount; lane += kVectorSize) {
@@ -303,20 +326,23 @@ void subtract_spectra_on_target(const int8_t* secrets, const ProductOperands& op
         const bool is_continued = (run & (stride * kSlotSize - 1)) != 0;
         Complex sum = is_continued ? load_complex(output) : Complex{hn::Zero(FloatTag()), hn::Zero(FloatTag())};
         for (size_t slot = run; slot < run + run_size; slot += kSlotSize) {
-          prefetch_ahead(digests + slot + kLeafSize);
-          prefetch_ahead(digests + slot + kLeafSize + kLaneCount);
+          const Complex digest = load_complex(digests + slot + lane);
+          checksum = checksum + (hn::BitCast(WordTag(), digest.real) + hn::BitCast(WordTag(), digest.imaginary));
           const Complex factor = broadcast_complex(secret, slot / kSlotSize);
           const Complex term = multiply_add_complex(
-              load_complex(digests + slot + lane), {hn::Neg(factor.real), hn::Neg(factor.imaginary)},
+              digest, {hn::Neg(factor.real), hn::Neg(factor.imaginary)},
               multiply_complex(load_complex(values + slot + lane), broadcast_complex(key, slot / kSlotSize)));
           sum = {sum.real + term.real, sum.imaginary + term.imaginary};
         }
         store_complex(sum, output);
       }
     }
+    add_words(checksum, checksums.data());
   };
-  transform_forward([=](size_t index) HWY_ATTR { return load_secrets(secrets + index); }, batch, multiply_leaf);
+  transform_forward([=](size_t index) HWY_ATTR { return load_secrets(secrets + index); }, batch, multiply_leaf,
+                    {digests, digests + batch.size()});
   join_block(get_roots(), values, 0, batch.size() / stride, 1, kIgnoreLeaf);
+  return std::reduce(checksums.begin(), checksums.end());
 }
 
 }  // namespace twinfer::lattice::HWY_NAMESPACE
@@ -367,12 +393,12 @@ void split_words(unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t>
   (static_cast<int>(ring_bits), static_cast<int>(fraction_bits), words, masks.data());
 }
 
-void subtract_spectra(std::span<const int8_t> blinding_secrets, const ProductOperands& operands, size_t stride,
-                      std::span<double> batch) {
+uint64_t subtract_spectra(std::span<const int8_t> blinding_secrets, const ProductOperands& operands, size_t stride,
+                          std::span<double> batch) {
   TWINFER_CHECK(blinding_secrets.size() == batch.size() && operands.digests.size() == batch.size() &&
                 operands.key.size() * kLaneCount == batch.size() && operands.secret.size() == operands.key.size());
-  HWY_DYNAMIC_DISPATCH(subtract_spectra_on_target)
-  (blinding_secrets.data(), operands, std::min(stride, batch.size() / kSlotSize), batch);
+  return HWY_DYNAMIC_DISPATCH(subtract_spectra_on_target)(blinding_secrets.data(), operands,
+                                                          std::min(stride, batch.size() / kSlotSize), batch);
 }
 
 }  // namespace twinfer::lattice

@@ -47,8 +47,9 @@ void split_words(unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t>
 
 // The complex values that hold the coefficients at multiples of `stride`, a power of two.
 constexpr size_t count_strided_values(size_t degree, size_t stride) { return std::max<size_t>(1, degree / 2 / stride); }
-// Overwrites the start of `batch` with those coefficients of u c - D s. The first half are the real parts.
-void subtract_spectra(std::span<const int8_t> blinding_secrets, const ProductOperands& operands, size_t stride,
-                      std::span<double> batch);
+// Overwrites the start of `batch` with those coefficients of u c - D s. The first half are the real parts. Returns the
+// ring::compute_array_checksum() of the D that it has read.
+uint64_t subtract_spectra(std::span<const int8_t> blinding_secrets, const ProductOperands& operands, size_t stride,
+                          std::span<double> batch);
 
 }  // namespace twinfer::lattice

@@ -94,7 +94,7 @@ void ShortTripleReader::run_task(size_t task_index, Bytes received, const Produc
     } else if (step.kind == StepKind::kConvolveFractions) {
       convolve_tile(step);
     } else if (step.kind == StepKind::kCheckPanel) {
-      checksum_.add_checksum(digests_.count_damaged_arrays(writer_.get_mask(), step.index));
+      checksum_.add_checksum(writer_.get_mask().has_intact_panel(step.index) ? 0 : 1);
     } else if (step.kind == StepKind::kReleaseTiles) {
       checksum_.subtract_checksum(ring::compute_checksum(std::exchange(tiles_[step.index], {})));
     } else {
@@ -155,9 +155,11 @@ void ShortTripleReader::multiply_polynomials(const Step& step, FloatArray& batch
   }
   uint64_t* sums = sums_.begin_update(panel, outputs.output_pixels);
   for (size_t index = 0; index * kLaneCount < panel.output_channels.get_size(); ++index) {
-    subtract_spectra(writer_.get_mask().get_blinding_secrets(step.index, index),
-                     {keys_[key_index], digests_.get_batch(step.index, index), writer_.get_secret(key_index)},
-                     opening.pixel_stride, batch);
+    const uint64_t digest_checksum =
+        subtract_spectra(writer_.get_mask().get_blinding_secrets(step.index, index),
+                         {keys_[key_index], digests_.get_batch(step.index, index), writer_.get_secret(key_index)},
+                         opening.pixel_stride, batch);
+    checksum_.add_checksum(digest_checksum == digests_.get_checksum(step.index, index) ? 0 : 1);
     add_scaled_batch<uint32_t>({.window_origins = outputs.window_origins, .output_pixels = outputs.output_pixels},
                                batch.data(), std::ldexp(1, static_cast<int>(opening.ring_bits)),
                                sums + index * kLaneCount);
@@ -183,8 +185,7 @@ void ShortTripleReader::convolve_tile(const Step& step) {
   uint64_t* sums = sums_.begin_update(panel, operands.output_pixels);
   if (layout_.has_dense_window(panel)) {
     convolve_dense_window(
-        operands,
-        {panel.input_channels, opening.axes[1].extent, opening.get_tile_pixel_count(), outputs.column_count},
+        operands, {panel.input_channels, opening.axes[1].extent, opening.get_tile_pixel_count(), outputs.column_count},
         sums);
   } else {
     convolve_words(operands, list_input_offsets(layout_, panel), sums);

@@ -505,7 +505,8 @@ void convolve_words(const WordProduct& product, std::span<const size_t> input_of
 
 void convolve_dense_window(const WordProduct& product, const DenseWindow& window, uint64_t* sums) {
   TWINFER_CHECK(product.product_bits + kWinogradExtraBits <= 64 && product.shift >= kWinogradExtraBits &&
-                (window.channels.begin | window.channels.end) % kLaneCount == 0 && product.input_pixel_size == kLaneCount &&
+                (window.channels.begin | window.channels.end) % kLaneCount == 0 &&
+                product.input_pixel_size == kLaneCount &&
                 product.window_origins.size() % window.output_column_count == 0);
   HWY_DYNAMIC_DISPATCH(convolve_dense_window_on_target)(product, window, sums);
 }
