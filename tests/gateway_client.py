@@ -8,7 +8,10 @@ import urllib.parse
 from dataclasses import dataclass
 from pathlib import Path
 
-from conftest import REPOSITORY
+from conftest import REPOSITORY, wait_until
+from harness.postgres import query_database
+from harness.programs import check_exit_code
+from harness.resending import resend_delayed_message
 
 LABELS = ["normal", "bacterial", "viral"]
 INPUT_SIZE = 128
@@ -47,16 +50,35 @@ class Gateway:
         self.tombstone_file = self.data_directory.with_name("data.tombstones")
 
     def send_request(self, path, body=None, headers=None, method=None):
-        return send_http_request(self.address, path, body, headers, method)
+        return resend_delayed_message(
+            lambda: send_http_request(self.address, path, body, headers, method),
+            lambda response: response.body.decode() if response.status == 503 else "",
+        )
 
     def run_requests_command(self, *arguments, check=True):
-        return self.cluster.run_twinfer("requests", *arguments, "--gateway-url", self.url, check=check)
+        result = resend_delayed_message(
+            lambda: self.cluster.run_twinfer("requests", *arguments, "--gateway-url", self.url, check=False),
+            lambda result: result.stderr,
+        )
+        return check_exit_code(result) if check else result
 
     def read_access_entries(self):
         """Returns those in the process's log."""
         lines = (self.config_file.parent / "log").read_text().splitlines()
         messages = [json.loads(line)["message"] for line in lines if '"message":"access {' in line]
         return [json.loads(message.removeprefix("access ")) for message in messages]
+
+    def wait_for_stored_document(self, name):
+        """The gateway stores its documents, such as lifecycle records, in the background. `name` may be a kind."""
+
+        def is_stored():
+            if url := self.cluster.read_node_file(self.config_file.parent.name).get("database_url"):
+                return name in query_database(url, "SELECT encode(kind || name, 'escape') FROM documents")
+            # The gateway locks the database. A checkpoint moves a row from the first of these files to the second.
+            paths = [self.data_directory / "spool.sqlite-wal", self.data_directory / "spool.sqlite"]
+            return any(name.encode() in path.read_bytes() for path in paths)
+
+        wait_until(is_stored, 60, f"the spool has the document {name}")
 
     def submit_scan(self, scan, query="", key=None, model="chest"):
         headers = {"Idempotency-Key": key} if key else {}

@@ -10,6 +10,7 @@ from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import create_image_dataset
 from harness.pacs_index import PacsIndex
+from harness.resending import get_error_comment, resend_delayed_message
 from pydicom import uid
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
@@ -31,16 +32,20 @@ def request_association(entity, port, pacs=None):
     send_c_store = association.send_c_store
 
     def archive_and_send(instance, **options):
-        pacs.index.receive_image(instance)
-        return send_c_store(instance, **options)
+        if pacs is not None:
+            pacs.index.receive_image(instance)
+        return resend_delayed_message(lambda: send_c_store(instance, **options), get_error_comment)
 
-    if pacs is not None:
-        association.send_c_store = archive_and_send
+    association.send_c_store = archive_and_send
     return association
 
 
 class MockPacs:
-    """Answers with `select_status(report)`, which may block on `is_released`. Answers queries from `index`."""
+    """Answers with `select_status(report)`, which may block on `is_released`. Answers queries from `index`.
+
+    An attempt keeps the `select_status` of its IMAGE query. So if a test refuses reports, corrects an image, and then
+    accepts reports, an attempt that has begun before the correction stores nothing.
+    """
 
     def __init__(self, max_association_count, **options):
         self.offered_reports, self.stored_reports = [], []
@@ -48,11 +53,17 @@ class MockPacs:
         self.index = PacsIndex()
         self.is_released = threading.Event()
         self.server = self.index.start_server(("127.0.0.1", 0), self.handle_store, max_association_count, **options)
+        self.server.bind(pynetdicom.evt.EVT_C_FIND, self.handle_find)
+
+    def handle_find(self, event):
+        if event.identifier.QueryRetrieveLevel == "IMAGE":
+            event.assoc.select_status = self.select_status
+        return self.index.handle_find(event)
 
     def handle_store(self, event):
         event.dataset.file_meta = event.file_meta
         self.offered_reports.append(event.dataset)
-        status = self.select_status(event.dataset)
+        status = getattr(event.assoc, "select_status", self.select_status)(event.dataset)
         if status == SUCCESS:
             self.index.add_instances(event.dataset)
             self.stored_reports.append(event.dataset)
@@ -91,7 +102,8 @@ class ReportingGateway(Gateway):
     def store_scans(self, scans, ae_title=LIVE_TITLE, priority=MEDIUM_PRIORITY):
         with self.open_association(ae_title) as association:
             for scan in scans:
-                assert association.send_c_store(scan, priority=priority).Status == SUCCESS
+                response = association.send_c_store(scan, priority=priority)
+                assert response.Status == SUCCESS, response
 
     def get_metric(self, name):
         return self.cluster.get_metric(self.name, f"twinfer_gateway_{name}")

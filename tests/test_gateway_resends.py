@@ -3,11 +3,12 @@
 import contextlib
 import copy
 import json
+import signal
 import sqlite3
 import subprocess
 
 import pytest
-from conftest import wait_until
+from conftest import edit_file, wait_until
 from harness.dicom_files import write_dataset
 from harness.dicom_peers import parse_content
 from harness.postgres import query_database, start_postgres
@@ -93,13 +94,15 @@ def test_correction_withdraws_an_undelivered_report_and_another_scan_does_not(st
 
 def test_resend_retries_a_failed_scan_whose_outcome_stays(start_gateway):
     scan = create_scan()
-    with start_gateway("live_timeout_s=5") as gateway:
+    with start_gateway("live_timeout_s=1") as gateway:
         assert gateway.send_request("/v2/models/chest").status == 200
         gateway.cluster.kill_node("pair0-party1")
         gateway.store_scans([scan])
         assert parse_content(gateway.pacs.wait_for_report(scan))["scores"] == {}
-        gateway.cluster.restart_node("pair0-party1")
-        wait_until(lambda: gateway.send_request("/v2/health/ready").status == 200)
+        wait_until(lambda: not gateway.send_request("/v1/reports").json["reports"])
+        gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+        edit_file(gateway.config_file, r"live_timeout_s = .*", "")
+        gateway.cluster.restart_nodes(["pair0-party1", "gateway0"])
         gateway.store_scans([scan])
         wait_until(lambda: len(gateway.pacs.stored_reports) == 2)
         requests = gateway.send_request("/v1/status").json["recent_requests"]
@@ -200,7 +203,7 @@ def test_restored_spool_holds_a_report_that_a_correction_had_withdrawn(run_twinf
         reports = collect_reports(gateway, 3 - len(held_scans))
         assert len(reports) == 3 - len(held_scans)
         assert list_held_images(gateway).keys() == {scan.SOPInstanceUID for scan in held_scans}
-        assert gateway.get_metric("held_report_count") == len(held_scans)
+        wait_until(lambda: gateway.get_metric("held_report_count") == len(held_scans))
 
         gateway.store_scans([correction, resent])
         released_count = gateway.send_request("/v1/reports/release", method="POST").json["report_count"]

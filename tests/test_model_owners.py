@@ -215,7 +215,7 @@ def test_a_stale_pair_neither_fails_accepted_scans_nor_serves_a_retired_version(
         new_version = cluster.publish_model(models[1])
         run_model_command(cluster, "retire", old_version)
         assert infer_through_gateway(cluster, scan)["model_version"] == new_version
-        time.sleep(1)  # The gateway stores the records within 0.1 s.
+        Gateway(cluster).wait_for_stored_document(f"{old_version}.retirement")
         for name in current_names:
             cluster.kill_node(name)
         request_id = Gateway(cluster).submit_scan(scan, model="linear").json["request_id"]

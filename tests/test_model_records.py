@@ -69,7 +69,7 @@ def test_a_gateway_carries_no_record_to_another_cluster(start_cluster, models, s
         trial_version = trial.publish_model(models[1])
         run_model_command(trial, "retire", version, "--force")
         assert classify_scan(trial, scan)["model_version"] == trial_version
-        time.sleep(1)  # The gateway stores the records within 0.1 s.
+        Gateway(trial).wait_for_stored_document(f"{version}.retirement")
 
         edit_file(Gateway(trial).config_file, r"cluster_file = .*", f"cluster_file = '{production.file}'")
         if restarts:

@@ -8,10 +8,13 @@ import shutil
 import sqlite3
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
 from conftest import fetch_text, parse_logits, reserve_address, wait_until
+from harness.dicom_peers import is_listening
+from harness.loopback import parse_port
 from small_models import compile_linear_model, write_scans
 
 # One pair's ledger has about 1,140,000 records after a year. `pytest -s` prints the time and the written bytes.
@@ -82,6 +85,8 @@ def test_a_leader_gets_its_session_back_from_a_copy(start_cluster, twinfer_binar
             for session_count, path in [(2, config), (3, cluster.get_node_directory(name) / "node.toml")]:
                 process = exit_stack.enter_context(subprocess.Popen([twinfer_binary, "server", "--config", path]))
                 exit_stack.callback(process.kill)
+                metrics_port = parse_port(tomllib.loads(path.read_text())["metrics_address"])
+                wait_until(lambda port=metrics_port: is_listening(port), 60)
                 wait_until(
                     lambda count=session_count: cluster.get_metric("pair0-party1", "twinfer_sessions_total") >= count, 5
                 )

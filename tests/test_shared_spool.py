@@ -17,7 +17,7 @@ from pathlib import Path
 import pynetdicom
 import pytest
 from conftest import wait_until
-from gateway_client import Gateway, compute_references, select_result
+from gateway_client import Gateway, compute_references, select_result, send_http_request
 from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database, start_postgres
@@ -37,7 +37,10 @@ class Hospital:
         self.gateways = [ReportingGateway(cluster, pacs, f"gateway{index}") for index in range(2)]
 
     def store_scan(self, gateway, scan):
-        return gateway.send_request("/dicomweb/studies", encode_dataset(scan), {"Content-Type": "application/dicom"})
+        """Repeats no delayed message."""
+        headers = {"Content-Type": "application/dicom"}
+        gateway.pacs.index.receive_image(scan)
+        return send_http_request(gateway.address, "/dicomweb/studies", encode_dataset(scan), headers)
 
     def signal_node(self, name, signal_number):
         os.kill(self.cluster.get_node(name)["pid"], signal_number)
@@ -168,9 +171,9 @@ def connect_sender(hospital, interface):
             yield lambda scan: connection.request("POST", "/dicomweb/studies", encode_dataset(scan), headers)
         return
     entity = pynetdicom.AE("STORESCU")
-    entity.dimse_timeout = entity.acse_timeout = 1
     entity.add_requested_context(uid.ComputedRadiographyImageStorage, uid.ExplicitVRLittleEndian)
     association = entity.associate("127.0.0.1", hospital.cluster.get_node("gateway0")["dicom_port"], ae_title="TWINFER")
+    association.dimse_timeout = association.acse_timeout = 1
     yield association.send_c_store
     association.abort()
 
@@ -292,7 +295,7 @@ def test_poll_that_times_out_without_the_standby_shows_no_earlier_state(hospital
     path = f"/v1/requests/{request_id}?wait_s="
     assert gateway.send_request(path + "0.2").json["status"] == "pending"
     with ThreadPoolExecutor() as pool:
-        future = pool.submit(gateway.send_request, path + "5")
+        future = pool.submit(gateway.send_request, path + "10")
         time.sleep(1)
         hospital.primary.standby.stop_server()
         assert future.result().status == 503

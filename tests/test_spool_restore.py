@@ -1,9 +1,11 @@
 """The steps of "Restore a backup" in docs/spool.md, and what a restored spool assumes about the PACS."""
 
+import contextlib
 import json
 import re
 import shutil
 import signal
+import sqlite3
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -459,9 +461,6 @@ def test_dump_of_a_restored_dump_is_recognised_on_a_new_server(gateway):
 
 @pytest.mark.parametrize("is_moved", [False, True])
 def test_move_keeps_the_mark_of_a_restore(gateway, request, is_moved):
-    stop_gateway(gateway)
-    gateway.config_file.write_text("live_timeout_s = 5\n" + gateway.config_file.read_text())
-    gateway.cluster.restart_node("gateway0")
     gateway.wait_for_result(submit_scan(gateway))
     gateway.cluster.kill_node("pair0-party0")
     gateway.store_scans([create_scan(PatientID="SCORED")])
@@ -478,9 +477,14 @@ def test_move_keeps_the_mark_of_a_restore(gateway, request, is_moved):
     shutil.rmtree(gateway.data_directory)
     shutil.copytree(backup_directory, gateway.data_directory)
     run_spool_command(gateway, "mark-restored")
+    expiry = "UPDATE pending SET deadline_us = 1"  # As after live_timeout_s.
     if is_moved:
-        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+        set_database_url(gateway, url := request.getfixturevalue("replicated_postgres").create_database())
         run_spool_command(gateway, "move")
+        query_database(url, expiry)
+    else:
+        with contextlib.closing(sqlite3.connect(gateway.spool_file)) as spool, spool:
+            spool.execute(expiry)
     with run_unready_gateway(gateway):
         gateway.send_request("/v1/reports/release", method="POST")
         assert "an earlier result of this request remains valid" in gateway.wait_for_result(request_id)["error"]

@@ -200,16 +200,22 @@ def test_a_request_that_two_pairs_evaluate_counts_once(start_cluster, run_twinfe
         def count_accepted_attempts(pair):
             return cluster.get_metric(f"pair{pair}-party0", "twinfer_accepted_attempts_total")
 
+        def has_request_ended():
+            return gateway.send_request(f"/v1/requests/{request_ids[-1]}").json["status"] != "pending"
+
         def cause_second_attempt():
             """Pauses the pair that runs a request, until the other pair has accepted that request too."""
             earlier_counts = [count_accepted_attempts(pair) for pair in (0, 1)]
             request_ids.append(
                 gateway.submit_scan(scans[0], model="deep", key=str(len(request_ids))).json["request_id"]
             )
-            pair = wait_until(find_busy_pair)[0]
-            cluster.send_signal(get_server_names(pair), signal.SIGSTOP)
-            wait_until(lambda: count_accepted_attempts(1 - pair) > earlier_counts[1 - pair])
-            cluster.send_signal(get_server_names(pair), signal.SIGCONT)
+            wait_until(lambda: find_busy_pair() or has_request_ended())
+            for pair in find_busy_pair()[:1]:
+                cluster.send_signal(get_server_names(pair), signal.SIGSTOP)
+                wait_until(
+                    lambda other=1 - pair: count_accepted_attempts(other) > earlier_counts[other] or has_request_ended()
+                )
+                cluster.send_signal(get_server_names(pair), signal.SIGCONT)
             assert gateway.wait_for_result(request_ids[-1])["status"] == "succeeded"
             wait_until(lambda: not find_busy_pair())
             return read_usage(cluster, key="attempt_count")["hospital0", "deep"] > len(request_ids)

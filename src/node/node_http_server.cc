@@ -115,7 +115,7 @@ class NodeExchange final : public transport::HttpExchange, public std::enable_sh
 NodeHttpServer::NodeHttpServer(EventLoop& loop, prometheus::Registry& metrics,
                                std::function<wire::NodeStatus()> update_status, TraceStarter start_trace)
     : server_(std::make_unique<transport::HttpListener>(
-          transport::HttpListenerOptions{.address_key = "metrics_address", .thread_count = 2, .header_timeout = 1s},
+          transport::HttpListenerOptions{.address_key = "metrics_address", .thread_count = 2, .header_timeout = 5s},
           [pages = NodePages{loop, metrics, std::move(update_status), std::move(start_trace)}] {
             return std::make_shared<NodeExchange>(pages);
           })) {}

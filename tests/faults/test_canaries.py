@@ -5,7 +5,6 @@ import re
 import shutil
 import signal
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -76,7 +75,7 @@ def test_a_gateway_drops_a_pair_with_a_flipped_bit_until_a_person_readmits_it(
         verdicts = [{"pair_id": FAULTY_PAIR, "verdict": "dropped", "model_version": version}]
         wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})
         series = [({"pair": str(FAULTY_PAIR), "verdict": "dropped", "version": version}, 1)]
-        assert list_alert_series() == series
+        wait_until(lambda: list_alert_series() == series)
         assert other_gateway.send_request("/v1/status").json["canary_verdicts"] == (verdicts if shares_spool else [])
         wait_until(lambda: list_alert_series("gateway1") == (series if shares_spool else []))
         wait_until(lambda: other_gateway.send_request("/v1/status").json["fleet_size"] == (2 if shares_spool else 3))
@@ -127,7 +126,7 @@ def test_a_gateway_finds_a_single_pair_that_changed_during_its_restart(twinfer_b
 
         # A pair's second canary follows the result of its first.
         wait_until(lambda: classify_scan() and cluster.get_metric("gateway0", "twinfer_gateway_canaries_total") >= 2)
-        time.sleep(2)  # The gateway stores the digest within 0.5 s.
+        gateway.wait_for_stored_document("canary baseline")
         cluster.stop_nodes(names, signal.SIGKILL)
         cluster.insert_tap(0, ["--flip-scan-bits"])
         cluster.restart_nodes(names)

@@ -14,7 +14,7 @@ from harness.json_lines import Json
 from harness.loopback import fetch_text, parse_port
 from harness.metrics import read_metrics, select_samples
 from harness.polling import wait_until
-from harness.processes import read_stat_fields, read_status_integer
+from harness.processes import is_stopped, read_stat_fields, read_status_integer
 from harness.programs import Program
 
 
@@ -100,6 +100,8 @@ class Cluster:
             raise RuntimeError(f"one of {names} has exited without a signal")
         for pid in pids:
             os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            wait_until(lambda: all(map(is_stopped, pids)), 60, f"every thread of {names} has stopped")
 
     def stop_nodes(self, names: Sequence[str], signal_number: int) -> None:
         self.send_signal(names, signal_number)

@@ -11,6 +11,14 @@ def read_stat_fields(pid: int) -> list[str]:
     return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
 
 
+def is_stopped(pid: int) -> bool:
+    """Whether SIGSTOP has reached every thread. A thread first completes a write or a sync that it has begun."""
+    try:
+        return all(read_stat_fields(int(name))[0] in "TZ" for name in os.listdir(f"/proc/{pid}/task"))
+    except OSError:  # A thread has ended.
+        return False
+
+
 def read_status_integer(pid: int, key: str) -> int:
     """Raises ProcessLookupError if /proc/PID/status lacks `key`, as it lacks the memory of an exited process."""
     match = re.search(rf"^{key}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)

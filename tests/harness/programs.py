@@ -13,14 +13,18 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 DEFAULT_BINARY = REPOSITORY / "build/release/bin/twinfer"
 
 
+def check_exit_code(result: subprocess.CompletedProcess[str]) -> subprocess.CompletedProcess[str]:
+    if result.returncode != 0:
+        raise RuntimeError(f"{' '.join(result.args)[:1000]} exited with {result.returncode}:\n{result.stderr}")
+    return result
+
+
 def run_process(
     *command: object, check: bool = True, timeout_s: float | None = None
 ) -> subprocess.CompletedProcess[str]:
     arguments = list(map(str, command))
     result = subprocess.run(arguments, capture_output=True, text=True, timeout=timeout_s, check=False)
-    if check and result.returncode != 0:
-        raise RuntimeError(f"{' '.join(arguments)[:1000]} exited with {result.returncode}:\n{result.stderr}")
-    return result
+    return check_exit_code(result) if check else result
 
 
 def run_program(*command: object) -> str:
