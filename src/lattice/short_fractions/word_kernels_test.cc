@@ -5,7 +5,7 @@
 #include <random>
 
 #include "lattice/parameters.h"
-#include "ring/testing/for_each_target.h"
+#include "ring/testing/targets.h"
 #include "ring/word.h"
 
 namespace twinfer::lattice {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "ring/elementwise.h"
-#include "ring/testing/for_each_target.h"
+#include "ring/testing/targets.h"
 
 namespace twinfer::protocol {
 namespace {
