@@ -7,7 +7,7 @@ import socketserver
 import struct
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +18,7 @@ SOP_CLASS = uid.ComputedRadiographyImageStorage
 # Each request replaces this with an instance UID of the same length.
 PLACEHOLDER_UID = "2.25.1000000000000000000"
 REFUSED_PATIENT_ID = "REFUSED"
-PDU_BYTE_COUNT = 128_000
+PDU_BYTE_COUNT, MAX_PDU_BYTE_COUNT = 128_000, 131_072
 ASSOCIATE_REQUEST, ASSOCIATE_ACCEPTANCE, DATA, RELEASE_REQUEST, RELEASE_RESPONSE = 1, 2, 4, 5, 6
 LAST_DATA_FRAGMENT, LAST_COMMAND_FRAGMENT = 2, 3
 # The gateway's presentation contexts for reports, overlays and queries.
@@ -30,6 +30,9 @@ class Scan:
     transfer_syntax: str
     first_fragment: bytes  # Of the data set. Holds the placeholder.
     other_pdus: bytes
+
+
+StoreFunction = Callable[[Scan, str], None]
 
 
 def encode_item(kind: int, contents: bytes) -> bytes:
@@ -51,7 +54,7 @@ def encode_command_pdu(fields: dict[int, bytes], context_id: int = 1) -> bytes:
 
 def encode_association_pdu(kind: int, calling_ae_title: str, context_item: bytes) -> bytes:
     header = struct.pack(">H2x16s16s32x", 1, b"TWINFER".ljust(16), calling_ae_title.encode().ljust(16))
-    user_item = encode_item(0x50, encode_item(0x51, struct.pack(">I", 16384)) + encode_item(0x52, b"2.25.1"))
+    user_item = encode_item(0x50, encode_item(0x51, struct.pack(">I", MAX_PDU_BYTE_COUNT)) + encode_item(0x52, b"2.25.1"))
     return encode_pdu(kind, header + encode_item(0x10, b"1.2.840.10008.3.1.1.1") + context_item + user_item)
 
 
@@ -72,25 +75,36 @@ def load_scan(path: Path) -> Scan:
     return Scan(meta.TransferSyntaxUID, data[:1000], b"".join(pdus))
 
 
-def store_scans(port: int, scan: Scan, instance_uids: list[str], ae_title: str = "STORESCU") -> float:
-    """Sends a copy of the scan for each UID in one association, and returns the time of the last response."""
-    context = b"\1\0\0\0" + encode_item(0x30, SOP_CLASS.encode()) + encode_item(0x40, scan.transfer_syntax.encode())
+@contextlib.contextmanager
+def open_association(port: int, transfer_syntax: str, ae_title: str = "STORESCU") -> Iterator[StoreFunction]:
+    """Yields a function that sends a scan under an instance UID, and waits for the response."""
+    context = b"\1\0\0\0" + encode_item(0x30, SOP_CLASS.encode()) + encode_item(0x40, transfer_syntax.encode())
     fields = {2: SOP_CLASS.encode() + b"\0", 0x100: b"\1\0", 0x110: b"\1\0", 0x700: b"\0\0", 0x800: b"\1\0"}
     with socket.create_connection(("127.0.0.1", port), timeout=120) as connection, connection.makefile("rb") as reader:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.sendall(encode_association_pdu(ASSOCIATE_REQUEST, ae_title, encode_item(0x20, context)))
         if read_pdu(reader)[0] != ASSOCIATE_ACCEPTANCE:
             raise RuntimeError(f"the gateway rejected an association of {ae_title}")
-        for instance_uid in map(str.encode, instance_uids):
-            first_fragment = scan.first_fragment.replace(PLACEHOLDER_UID.encode(), instance_uid)
-            connection.sendall(encode_command_pdu(fields | {0x1000: instance_uid}) + encode_data_pdu(first_fragment, 0))
+
+        def store_scan(scan: Scan, instance_uid: str) -> None:
+            first_fragment = scan.first_fragment.replace(PLACEHOLDER_UID.encode(), instance_uid.encode())
+            command = encode_command_pdu(fields | {0x1000: instance_uid.encode()})
+            connection.sendall(command + encode_data_pdu(first_fragment, 0))
             connection.sendall(scan.other_pdus)
             if struct.pack("<HHIH", 0, 0x900, 2, 0) not in (response := read_pdu(reader)[1]):
                 raise RuntimeError(f"C-STORE did not succeed: {response!r}")
-        response_time = time.monotonic()
+
+        yield store_scan
         connection.sendall(encode_pdu(RELEASE_REQUEST, bytes(4)))
         read_pdu(reader)
-    return response_time
+
+
+def store_scans(port: int, scan: Scan, instance_uids: list[str], ae_title: str = "STORESCU") -> float:
+    """Sends a copy of the scan for each UID in one association, and returns the time of the last response."""
+    with open_association(port, scan.transfer_syntax, ae_title) as store_scan:
+        for instance_uid in instance_uids:
+            store_scan(scan, instance_uid)
+        return time.monotonic()
 
 
 def derive_study_uid(patient_id: str) -> str:
@@ -120,6 +134,7 @@ class Pacs(socketserver.ThreadingTCPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), PacsAssociation)
         self.reports: list[tuple[float, bytes]] = []
+        self.keeps_overlays = True  # Otherwise their data sets are empty.
 
 
 class PacsAssociation(socketserver.StreamRequestHandler):
@@ -134,11 +149,12 @@ class PacsAssociation(socketserver.StreamRequestHandler):
         self.wfile.write(encode_association_pdu(ASSOCIATE_ACCEPTANCE, "PACS", contexts))
         command, report = b"", bytearray()
         while (pdu := read_pdu(self.rfile))[0] == DATA:
-            flags, fragment = pdu[1][5], pdu[1][6:]
+            flags, fragment = pdu[1][5], memoryview(pdu[1])[6:]
             if flags == LAST_COMMAND_FRAGMENT:
-                command, report = fragment, bytearray()
+                command, report = bytes(fragment), bytearray()
                 continue
-            report += fragment
+            if pdu[1][4] != OVERLAY_CONTEXT_ID or self.server.keeps_overlays:
+                report += fragment
             if flags == LAST_DATA_FRAGMENT:
                 message_id = command.partition(struct.pack("<HHI", 0, 0x110, 2))[2][:2]
                 answer_request = self.answer_query if pdu[1][4] == QUERY_CONTEXT_ID else self.answer_report

@@ -50,6 +50,11 @@ def write_scan(directory: Path, syntax: str, size: int = LARGE_SIZE, patient_id:
     dataset.SOPInstanceUID, dataset.SeriesInstanceUID = PLACEHOLDER_UID, "2.25.2"
     dataset.StudyInstanceUID, dataset.ViewPosition = derive_study_uid(patient_id), "PA"
     dataset.Modality, dataset.BodyPartExamined, dataset.PatientID = "CR", "CHEST", patient_id
+    save_dataset(dataset, path, syntax)
+    return path
+
+
+def save_dataset(dataset: pydicom.Dataset, path: Path, syntax: str) -> None:
     if syntax == "jpeg-2000-lossless":
         dataset.compress(uid.JPEG2000Lossless, generate_instance_uid=False)
     elif syntax == "jpeg-2000-lossy":
@@ -57,7 +62,6 @@ def write_scan(directory: Path, syntax: str, size: int = LARGE_SIZE, patient_id:
     dataset.save_as(path, enforce_file_format=True)
     if CONVERTERS[syntax]:
         subprocess.run([*CONVERTERS[syntax], path, path], check=True)
-    return path
 
 
 def create_uids(count: int) -> list[str]:

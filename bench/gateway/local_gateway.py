@@ -28,8 +28,9 @@ def encode_dicom(pixels: np.ndarray) -> bytes:
     return b"".join(struct.pack("<HHI", *tag, len(value)) + value for tag, value in sorted(elements.items()))
 
 
-def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False) -> None:
-    generator = np.random.default_rng(1)
+def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False, name: str = "linear") -> None:
+    """Writes NAME.twm. Each name has other weights."""
+    generator = np.random.default_rng(1 if name == "linear" else list(name.encode()))
     nodes = [helper.make_node("AveragePool", ["image"], ["pooled"], kernel_shape=[8, 8], strides=[8, 8])]
     shapes: dict[str, tuple[int, ...]] = {"weights": ((INPUT_SIZE // 8) ** 2, 3)}
     if has_heat_maps:  # Of 7x7 cells, like ResNet-18's.
@@ -39,7 +40,7 @@ def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False) ->
             helper.make_node("GlobalAveragePool", ["features"], ["pooled"]),
         ]
         shapes = {"weights": (8, 3), "filters": (8, 1, 32, 32)}
-    constants = {name: generator.uniform(-0.1, 0.1, shape).astype(np.float32) for name, shape in shapes.items()}
+    constants = {key: generator.uniform(-0.1, 0.1, shape).astype(np.float32) for key, shape in shapes.items()}
     graph = helper.make_graph(
         [
             *nodes,
@@ -49,14 +50,14 @@ def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False) ->
         "linear",
         [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 1, INPUT_SIZE, INPUT_SIZE])],
         [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, 3])],
-        [numpy_helper.from_array(values, name) for name, values in constants.items()],
+        [numpy_helper.from_array(values, key) for key, values in constants.items()],
     )
     onnx.save(helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)]), directory / "linear.onnx")
-    (directory / "calibration").mkdir()
+    (directory / "calibration").mkdir(exist_ok=True)
     for index in range(16):
         pixels = generator.integers(0, 256, (INPUT_SIZE, INPUT_SIZE), dtype=np.uint8)
         Image.fromarray(pixels).save(directory / f"calibration/{index}.png")
-    flags = ["--name", "linear", "--calibration", directory / "calibration", "--output", directory / "linear.twm"]
+    flags = ["--name", name, "--calibration", directory / "calibration", "--output", directory / f"{name}.twm"]
     flags += ["--input-range", "0,1", "--output-activation", "softmax", "--labels", "normal,bacterial,viral"]
     flags += ["--heat-maps", "--thresholds", "none,0,0"] if has_heat_maps else []
     Program(binary).run_command("model", "compile", directory / "linear.onnx", *flags)
@@ -64,18 +65,24 @@ def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False) ->
 
 @contextlib.contextmanager
 def start_gateway(
-    binary: Path, directory: Path, core_count: int, settings: Sequence[str] = (), pair_scans_per_s: float = 0
+    binary: Path,
+    directory: Path,
+    core_count: int,
+    settings: Sequence[str] = (),
+    pair_scans_per_s: float = 0,
+    gateway_count: int = 1,
 ) -> Iterator[Cluster]:
-    """Yields a cluster whose gateway0 serves the model in `directory`.
+    """Yields a cluster whose gateways serve the models in `directory`.
 
     Dealers supply the pair, at `pair_scans_per_s` unless that is 0.
     """
     cluster = Cluster(Program(binary), directory / "cluster")
-    flags = ["--gateways", 1, "--gateway-cores", core_count, "--round-trip-ms", 0, "--bandwidth-mbit-s", 0]
+    flags = ["--gateways", gateway_count, "--gateway-cores", core_count, "--round-trip-ms", 0, "--bandwidth-mbit-s", 0]
     summary = Program(binary).run_json_command("model", "inspect", directory / "linear.twm")
     # The limit is per server, and the two servers alternate in receiving a bundle's large half.
     flags += ["--dealers", 2, "--dealer-bandwidth-mbit-s", pair_scans_per_s * summary["dealer_bytes_per_scan"] * 4e-6]
     flags += [f"--gateway-set={setting}" for setting in settings]
     with cluster.run_nodes(*flags):
-        cluster.publish_model(directory / "linear.twm")
+        for path in sorted(directory.glob("*.twm")):
+            cluster.publish_model(path)
         yield cluster
