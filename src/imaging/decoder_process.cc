@@ -124,6 +124,13 @@ Status DecoderProcess::start_process() {
     arguments.push_back(const_cast<char*>(argument.c_str()));
   }
   arguments.push_back(nullptr);
+  // A worker's heap is fresh for each file, and its faults of 4 KiB pages would take a third of its time.
+  std::string tunables = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1";
+  std::vector<char*> variables = {tunables.data()};
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    variables.push_back(*variable);
+  }
+  variables.push_back(nullptr);
   // The child gets no other descriptor, and libraries that print attribute values cannot reach the parent's log.
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -135,7 +142,7 @@ Status DecoderProcess::start_process() {
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-  const int error_number = posix_spawn(&process_id_, arguments[0], &actions, &attributes, arguments.data(), environ);
+  const int error_number = posix_spawn(&process_id_, arguments[0], &actions, &attributes, arguments.data(), variables.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   close(sockets[1]);

@@ -18,6 +18,6 @@ Result<Image> decode_jpeg(std::string_view file_contents);
 Result<Image> decode_tiff(std::string_view file_contents);
 
 // One frame, rendered for display. Ignores overlays and shutters.
-Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing);
+Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing, bool needs_fractions = true);
 
 }  // namespace twinfer::imaging

@@ -18,7 +18,10 @@ size_t select_pixel_stride(size_t height, size_t width) {
 
 Histogram::Histogram(std::vector<Bin> bins) {
   std::erase_if(bins, [](const Bin& bin) { return bin.count == 0; });
-  std::ranges::sort(bins, {}, &Bin::value);
+  if (!std::ranges::is_sorted(bins, {}, &Bin::value)) {
+    std::ranges::sort(bins, {}, &Bin::value);
+  }
+  bins_.reserve(bins.size());
   for (const Bin& bin : bins) {
     if (bins_.empty() || bins_.back().value != bin.value) {
       bins_.push_back({bin.value, 0});

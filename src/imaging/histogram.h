@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -23,12 +24,15 @@ class Histogram {
 
   template <typename Sample>
   static Histogram count_samples(std::span<const Sample> samples, size_t stride = 1) {
-    std::vector<Bin> bins(size_t{1} << (8 * sizeof(Sample)));
+    std::vector<uint32_t> counts(size_t{1} << (8 * sizeof(Sample)));  // An image has fewer than 2^32 samples.
     for (size_t index = 0; index < samples.size(); index += stride) {
-      ++bins[samples[index]].count;
+      ++counts[samples[index]];
     }
-    for (size_t value = 0; value < bins.size(); ++value) {
-      bins[value].value = static_cast<double>(value);
+    std::vector<Bin> bins;
+    for (size_t value = 0; value < counts.size(); ++value) {
+      if (counts[value] != 0) {
+        bins.push_back({static_cast<double>(value), counts[value]});
+      }
     }
     return Histogram(std::move(bins));
   }

@@ -17,11 +17,12 @@ namespace {
 constexpr double kMinCropFraction = 0.25;
 constexpr double kMaxClaheClipLimit = 256;
 
-Result<Image> decode_image(std::string_view file_contents, Windowing windowing) {
+Result<Image> decode_image(std::string_view file_contents, const Preprocessing& preprocessing) {
   TWINFER_RETURN_IF_ERROR(check_file_size(file_contents.size()));
   // A DICOM preamble may hold anything, so this format is tested first.
   if (is_dicom(file_contents)) {
-    return decode_dicom(file_contents, windowing);
+    return decode_dicom(file_contents, preprocessing.windowing,
+ preprocessing.is_floating_point() || preprocessing.truncates_levels);
   }
   if (file_contents.starts_with("\x89PNG")) {
     return decode_png(file_contents);
@@ -234,7 +235,7 @@ Status check_file_size(size_t byte_count) {
 
 Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
                                      bool checks_content, Preview* preview) {
-  TWINFER_ASSIGN_OR_RETURN(Image image, decode_image(file_contents, preprocessing.windowing));
+  TWINFER_ASSIGN_OR_RETURN(Image image, decode_image(file_contents, preprocessing));
   if (checks_content) {
     TWINFER_RETURN_IF_ERROR(check_contrast(image));
     if (preprocessing.channel_count == 1 && is_dicom(file_contents)) {

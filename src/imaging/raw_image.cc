@@ -44,6 +44,17 @@ Image scale_samples(const RawImage& image, uint32_t shift, uint32_t white_level)
   return map_samples(image, table);
 }
 
+// Selects one byte of each sample's entry. A table of bytes takes half of the cache, and 14 bits of it fit into L1.
+void look_up_bytes(std::span<const uint16_t> samples, std::span<const uint16_t, kRawValueCount> table, int shift,
+                   std::span<uint8_t> output) {
+  std::array<uint8_t, kRawValueCount> bytes{};
+  std::ranges::transform(table, bytes.begin(), [=](uint16_t entry) { return entry >> shift; });
+#pragma GCC unroll 8
+  for (size_t index = 0; index < samples.size(); ++index) {
+    output[index] = bytes[samples[index]];
+  }
+}
+
 }  // namespace
 
 bool is_scaled_up(const RawImage& image, uint32_t source_bits) {
@@ -68,15 +79,13 @@ RawImage interleave_planes(RawImage image) {
   return image;
 }
 
-Image map_samples(const RawImage& image, std::span<const uint16_t, kRawValueCount> table) {
+Image map_samples(const RawImage& image, std::span<const uint16_t, kRawValueCount> table, bool needs_fractions) {
   Image mapped = allocate_image(image.height, image.width, image.channel_count);
-  std::ranges::transform(image.samples, mapped.samples.begin(),
-                         [table](uint16_t sample) { return table[sample] >> 8; });
-  if (image.channel_count == 1 &&
+  look_up_bytes(image.samples, table, /*shift=*/8, mapped.samples);
+  if (needs_fractions && image.channel_count == 1 &&
       std::ranges::any_of(table, [](uint16_t entry) { return entry % 256 != kExactFraction; })) {
     mapped.fractions.resize(image.samples.size());
-    std::ranges::transform(image.samples, mapped.fractions.begin(),
-                           [table](uint16_t sample) { return table[sample] % 256; });
+    look_up_bytes(image.samples, table, /*shift=*/0, mapped.fractions);
   }
   return mapped;
 }

@@ -26,7 +26,7 @@ bool is_scaled_up(const RawImage& image, uint32_t source_bits);
 RawImage interleave_planes(RawImage image);
 
 // Replaces each sample with its entry in `table`, which is 256 * sample + fraction. Only a gray image gets fractions.
-Image map_samples(const RawImage& image, std::span<const uint16_t, kRawValueCount> table);
+Image map_samples(const RawImage& image, std::span<const uint16_t, kRawValueCount> table, bool needs_fractions = true);
 
 // White is the largest value of `bit_depth` bits. `significant_bits` is a PNG's sBIT: the samples are then scaled up
 // from that depth, as the standard demands, or recognisably unscaled. Without it, an image of more than 8 bits that

@@ -56,21 +56,57 @@ std::vector<Filter> compute_filters(uint32_t input_size, ResizeAxis axis, Resize
 
 uint8_t round_to_sample(int32_t sum) { return std::clamp((sum + (1 << (kFractionBits - 1))) >> kFractionBits, 0, 255); }
 
+// A filter's coefficients as `high` * 2^kLowBitCount + `low`, padded with zeros to whole vectors. Every CPU has a vector
+// instruction for the dot product of 16-bit integers.
+struct SplitFilter {
+  static constexpr int kLowBitCount = 11;
+  static constexpr size_t kVectorSize = 8;
+
+  size_t first_input_index;
+  size_t vector_count;
+  std::vector<int16_t> high;
+  std::vector<int16_t> low;
+
+  explicit SplitFilter(const Filter& filter)
+      : first_input_index(filter.first_input_index),
+        vector_count((filter.coefficients.size() + kVectorSize - 1) / kVectorSize),
+        high(vector_count * kVectorSize),
+        low(high.size()) {
+    for (size_t index = 0; index < filter.coefficients.size(); ++index) {
+      high[index] = static_cast<int16_t>(filter.coefficients[index] >> kLowBitCount);
+      low[index] = static_cast<int16_t>(filter.coefficients[index] & ((1 << kLowBitCount) - 1));
+    }
+  }
+
+  // `row` is followed by kVectorSize further samples.
+  int32_t compute_sum(const int16_t* row) const {
+    int32_t high_sum = 0;
+    int32_t low_sum = 0;
+    for (size_t index = 0; index < vector_count * kVectorSize; ++index) {
+      high_sum += high[index] * row[first_input_index + index];
+      low_sum += low[index] * row[first_input_index + index];
+    }
+    return static_cast<int32_t>(int64_t{high_sum} * (1 << kLowBitCount) + low_sum);
+  }
+};
+
 template <size_t kChannelCount>
 Image resize_horizontally(const Image& image, ResizeAxis columns, ResizeFilter resize_filter) {
-  const std::vector<Filter> filters = compute_filters(image.width, columns, resize_filter);
+  const std::vector<Filter> whole_filters = compute_filters(image.width, columns, resize_filter);
+  const std::vector<SplitFilter> filters(whole_filters.begin(), whole_filters.end());
   Image output = allocate_image(image.height, columns.count, kChannelCount);
-  uint8_t* destination = output.samples.data();
+  const size_t width = image.width;
+  std::vector<int16_t> samples(width + SplitFilter::kVectorSize);
   for (size_t row = 0; row < image.height; ++row) {
-    for (const Filter& filter : filters) {
-      const uint8_t* source = &image.samples[(row * image.width + filter.first_input_index) * kChannelCount];
-      std::array<int32_t, kChannelCount> sums{};
-      for (const int32_t coefficient : filter.coefficients) {
-        for (int32_t& sum : sums) {
-          sum += coefficient * *source++;
-        }
+    for (size_t channel = 0; channel < kChannelCount; ++channel) {
+      const uint8_t* source = &image.samples[row * image.get_row_size() + channel];
+      for (size_t column = 0; column < width; ++column) {
+        samples[column] = source[column * kChannelCount];
       }
-      destination = std::transform(sums.begin(), sums.end(), destination, round_to_sample);
+      uint8_t* destination = &output.samples[row * output.get_row_size() + channel];
+      for (size_t index = 0; const SplitFilter& filter : filters) {
+        destination[kChannelCount * index++] = round_to_sample(filter.compute_sum(samples.data()));
+      }
     }
   }
   return output;

@@ -162,10 +162,10 @@ Result<RawImage> read_compressed_frame(DcmPixelData& element, const DcmXfer& syn
 }
 
 Result<Image> render_frame(DcmDataset& dataset, const RawImage& image, const PixelDescription& pixels,
-                           Windowing windowing) {
+                           Windowing windowing, bool needs_fractions) {
   switch (pixels.colour_model) {
     case ColourModel::kGray:
-      return render_grayscale(dataset, image, pixels.format, windowing);
+      return render_grayscale(dataset, image, pixels.format, windowing, needs_fractions);
     case ColourModel::kPalette:
       return render_palette(dataset, image, pixels.format);
     default:
@@ -181,7 +181,7 @@ bool is_readable_transfer_syntax(const char* uid) {
          (syntax.isEncapsulated() ? get_codec(syntax) != Codec::kUnsupported : !syntax.isReferenced());
 }
 
-Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing) {
+Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing, bool needs_fractions) {
   // The size is checked before the pixel data is read, which may inflate it.
   TWINFER_ASSIGN_OR_RETURN(const auto header, parse_dicom_file(file_contents, DicomExtent::kHeader));
   TWINFER_ASSIGN_OR_RETURN(PixelDescription pixels, read_pixel_description(*header->getDataset()));
@@ -196,6 +196,7 @@ Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing) 
   TWINFER_ASSIGN_OR_RETURN(const RawImage image, syntax.isEncapsulated()
                                                      ? read_compressed_frame(pixel_data, syntax, pixels)
                                                      : read_native_frame(pixel_data, pixels));
+  dataset.findAndDeleteElement(DCM_PixelData);  // The later buffers reuse its pages.
   if (image.height != pixels.height || image.width != pixels.width || image.channel_count != pixels.channel_count) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -215,7 +216,7 @@ Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing) 
   if (pixels.colour_model != ColourModel::kPalette) {
     TWINFER_RETURN_IF_ERROR(check_pixel_representation(image, pixels.format));
   }
-  TWINFER_ASSIGN_OR_RETURN(Image rendered, render_frame(dataset, image, pixels, windowing));
+  TWINFER_ASSIGN_OR_RETURN(Image rendered, render_frame(dataset, image, pixels, windowing, needs_fractions));
   return apply_patient_orientation(std::move(rendered), read_attribute_fields(dataset));
 }
 

@@ -218,7 +218,7 @@ int32_t get_stored_value(uint32_t sample, const SampleFormat& format) {
 }
 
 Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const SampleFormat& format,
-                               Windowing windowing) {
+                               Windowing windowing, bool needs_fractions) {
   TWINFER_ASSIGN_OR_RETURN(const bool is_inverted, read_inversion(dataset));
   TWINFER_ASSIGN_OR_RETURN(const Transform modality_transform, read_modality_transform(dataset, format.is_signed));
   std::vector<double> values(kRawValueCount);
@@ -251,7 +251,7 @@ Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const Sa
     table[sample] = uses_extremes && is_padding[sample] ? kExactFraction
                                                         : encode_brightness(is_inverted ? -brightness : brightness);
   }
-  return map_samples(image, table);
+  return map_samples(image, table, needs_fractions);
 }
 
 }  // namespace twinfer::imaging

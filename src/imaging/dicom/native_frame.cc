@@ -231,9 +231,12 @@ JumpFractions measure_jumps(const RawImage& image, const SampleFormat& format, c
 
 // Whether every sample, as a 16-bit integer, is in the range of `bit_count` bits.
 bool fits_bit_count(const RawImage& image, uint32_t bit_count, bool is_signed) {
-  const uint32_t offset = is_signed ? 1U << (bit_count - 1) : 0;
-  return std::transform_reduce(image.samples.begin(), image.samples.end(), uint16_t{0}, std::bit_or<uint16_t>(),
-                               [=](uint16_t sample) -> uint16_t { return sample + offset; }) < 1U << bit_count;
+  const uint16_t offset = is_signed ? 1U << (bit_count - 1) : 0;
+  uint16_t bits = 0;
+  for (const uint16_t sample : image.samples) {
+    bits |= static_cast<uint16_t>(sample + offset);
+  }
+  return bits < 1U << bit_count;
 }
 
 // Whether both outer quarters of the declared range have values beyond the ringing that lossy compression adds to

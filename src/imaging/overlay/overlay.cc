@@ -1,10 +1,12 @@
 #include "imaging/overlay/overlay.h"
 #include "imaging/resize.h"
 
+#include <endian.h>
 #include <png.h>
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 namespace twinfer::imaging {
 namespace {
@@ -38,69 +40,91 @@ std::vector<Taps> compute_taps(uint32_t pixel_count, AxisRange input, AxisRange 
   return axis;
 }
 
-// A gray image for each colour channel, on which the compiler vectorises the loops.
-using Planes = std::array<Image, 3>;
+// One row of each colour channel, on which the compiler vectorises the loops.
+using RowPlanes = std::array<std::vector<uint8_t>, 3>;
 
-void tint_image(const HeatLayer& layer, const ImageRegion& region, Planes& planes) {
-  const Image& image = planes[0];
-  std::vector<float> wide_rows(size_t{layer.height} * image.width);
-  const std::vector<Taps> columns = compute_taps(image.width, region.columns, layer.region.columns, layer.width);
-  for (size_t index = 0; index < wide_rows.size(); ++index) {
-    const Taps& taps = columns[index % image.width];
-    for (size_t tap = 0; tap < taps.indices.size(); ++tap) {
-      wide_rows[index] += taps.weights[tap] * layer.levels[index / image.width * layer.width + taps.indices[tap]];
-    }
-  }
-  std::vector<int16_t> opacities(image.width);
-  size_t row_offset = 0;
-  for (const Taps& taps : compute_taps(image.height, region.rows, layer.region.rows, layer.height)) {
-    std::vector<float> levels(image.width);
-    for (size_t tap = 0; tap < taps.indices.size(); ++tap) {
-      for (size_t column = 0; column < levels.size(); ++column) {
-        levels[column] += taps.weights[tap] * wide_rows[taps.indices[tap] * levels.size() + column];
+// A layer's grid, interpolated for an image of `height` x `width`.
+class LayerTint {
+ public:
+  LayerTint(const HeatLayer& layer, const ImageRegion& region, uint32_t height, uint32_t width)
+      : layer_(layer),
+        row_taps_(compute_taps(height, region.rows, layer.region.rows, layer.height)),
+        wide_rows_(size_t{layer.height} * width),
+        opacities_(width) {
+    const std::vector<Taps> columns = compute_taps(width, region.columns, layer.region.columns, layer.width);
+    for (size_t index = 0; index < wide_rows_.size(); ++index) {
+      const Taps& taps = columns[index % width];
+      for (size_t tap = 0; tap < taps.indices.size(); ++tap) {
+        wide_rows_[index] += taps.weights[tap] * layer.levels[index / width * layer.width + taps.indices[tap]];
       }
     }
-    // Without a branch, so that the time does not depend on the levels.
-    std::ranges::transform(levels, opacities.begin(), [](float level) {
-      return static_cast<int16_t>(
+  }
+
+  // Without a branch, so that the time does not depend on the levels.
+  void tint_row(size_t row, RowPlanes& planes) {
+    const size_t width = opacities_.size();
+    const std::array<float, 4> weights = row_taps_[row].weights;
+    std::array<const float*, 4> sources{};
+    std::ranges::transform(row_taps_[row].indices, sources.begin(),
+                           [&](size_t index) { return &wide_rows_[index * width]; });
+    for (size_t column = 0; column < width; ++column) {
+      const float level = weights[0] * sources[0][column] + weights[1] * sources[1][column] +
+                          weights[2] * sources[2][column] + weights[3] * sources[3][column];
+      opacities_[column] = static_cast<int16_t>(
           std::clamp(static_cast<int>(256 * kMaxOpacity * (2 * level - 1)), 0, static_cast<int>(256 * kMaxOpacity)));
-    });
+    }
     for (size_t channel = 0; channel < planes.size(); ++channel) {
-      uint8_t* row = &planes[channel].samples[row_offset];
       // The product fits into 16 bits, since an opacity is at most 128.
-      std::transform(opacities.begin(), opacities.end(), row, row,
-                     [colour = layer.colour[channel]](int16_t opacity, uint8_t sample) {
+      std::transform(opacities_.begin(), opacities_.end(), planes[channel].begin(), planes[channel].begin(),
+                     [colour = layer_.colour[channel]](int16_t opacity, uint8_t sample) {
                        return static_cast<uint8_t>(sample + static_cast<int16_t>(opacity * (colour - sample)) / 256);
                      });
     }
-    row_offset += image.width;
   }
-}
 
-Planes split_channels(const Image& scan) {
-  if (scan.channel_count == 1) {
-    return {scan, scan, scan};
-  }
-  Planes planes;
+ private:
+  const HeatLayer& layer_;
+  const std::vector<Taps> row_taps_;
+  std::vector<float> wide_rows_;
+  std::vector<int16_t> opacities_;
+};
+
+void split_channels(const Image& scan, size_t row, RowPlanes& planes) {
+  const uint8_t* source = &scan.samples[row * scan.get_row_size()];
   for (size_t channel = 0; channel < planes.size(); ++channel) {
-    planes[channel] = allocate_image(scan.height, scan.width, 1);
-    for (size_t index = 0; index < scan.get_pixel_count(); ++index) {
-      planes[channel].samples[index] = scan.samples[planes.size() * index + channel];
+    planes[channel].assign(source, source + scan.width);
+    for (size_t column = 0; scan.channel_count > 1 && column < scan.width; ++column) {
+      planes[channel][column] = source[planes.size() * column + channel];
     }
   }
-  return planes;
 }
 
-Image merge_channels(const Planes& planes) {
-  Image image = allocate_image(planes[0].height, planes[0].width, 3);
-  const uint8_t* green = planes[1].samples.data();
-  const uint8_t* blue = planes[2].samples.data();
-  for (uint8_t* destination = image.samples.data(); const uint8_t red : planes[0].samples) {
-    *destination++ = red;
-    *destination++ = *green++;
-    *destination++ = *blue++;
+// Builds words in a vectorised loop, and stores them overlapping. That takes a third of the stores.
+void merge_channels(const RowPlanes& planes, std::span<uint32_t> words, uint8_t* destination) {
+  const auto [red, green, blue] = std::tuple(planes[0].data(), planes[1].data(), planes[2].data());
+  for (size_t column = 0; column < words.size(); ++column) {
+    words[column] = htole32(red[column] | green[column] << 8 | blue[column] << 16);
   }
-  return image;
+#pragma GCC unroll 4
+  for (size_t column = 0; column < words.size() - 1; ++column) {
+    std::memcpy(destination + 3 * column, &words[column], sizeof(uint32_t));
+  }
+  std::memcpy(destination + 3 * (words.size() - 1), &words.back(), 3);
+}
+
+// Writes the top left of `picture`, which is RGB. The first layer is on top.
+void draw_tinted_scan(const Image& scan, std::span<const HeatLayer> layers, const ImageRegion& region, Image& picture) {
+  std::vector<LayerTint> tints;
+  for (const HeatLayer& layer : layers) {
+    tints.emplace_back(layer, region, scan.height, scan.width);
+  }
+  RowPlanes planes;
+  std::vector<uint32_t> words(scan.width);
+  for (size_t row = 0; row < scan.height; ++row) {
+    split_channels(scan, row, planes);
+    std::for_each(tints.rbegin(), tints.rend(), [&](LayerTint& tint) { tint.tint_row(row, planes); });
+    merge_channels(planes, words, &picture.samples[row * picture.get_row_size()]);
+  }
 }
 
 // Returns whether any pixel is outside `region`.
@@ -168,16 +192,22 @@ Result<Image> render_overlay(const Preview& preview, const Preprocessing& prepro
   const uint32_t side_length = std::max({preview.image.height, preview.image.width, kMinShownSideLength});
   Image scan = resize_long_side(preview.image, side_length);
   const bool is_cropped = darken_cropped_pixels(region, scan);
-  Planes planes = split_channels(scan);
-  std::for_each(layers.rbegin(), layers.rend(), [&](const HeatLayer& layer) { tint_image(layer, region, planes); });
-  scan = reorient_image(merge_channels(planes), invert_reorientation(preview.reorientation));
   if (is_cropped) {
     rows.push_back({.text = "The model has not seen the darkened margins.", .font_size = 14, .starts_section = true});
   }
-  TWINFER_ASSIGN_OR_RETURN(const Image panel, text_panel.render_rows(rows, scan.height));
-  Image picture = allocate_image(panel.height, scan.width + panel.width, 3);
-  paste_image(scan, 0, picture);
-  paste_image(panel, scan.width, picture);
+  const Reorientation change = invert_reorientation(preview.reorientation);
+  const auto [height, width] =
+      change.is_transposed ? std::pair(scan.width, scan.height) : std::pair(scan.height, scan.width);
+  TWINFER_ASSIGN_OR_RETURN(const Image panel, text_panel.render_rows(rows, height));
+  Image picture = allocate_image(panel.height, width + panel.width, 3);
+  if (change.reverses_rows || change.reverses_columns || change.is_transposed) {
+    Image upright = allocate_image(scan.height, scan.width, 3);
+    draw_tinted_scan(scan, layers, region, upright);
+    paste_image(reorient_image(std::move(upright), change), 0, picture);
+  } else {
+    draw_tinted_scan(scan, layers, region, picture);
+  }
+  paste_image(panel, width, picture);
   return picture;
 }
 

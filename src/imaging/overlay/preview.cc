@@ -44,20 +44,24 @@ Image average_blocks(const Image& image, uint32_t factor) {
   const size_t channel_count = image.channel_count;
   const size_t block_size = factor * channel_count;
   const uint32_t reciprocal = (1U << 20) / (factor * factor);
-  uint8_t* destination = result.samples.data();
-  for (size_t first_row = 0; first_row + factor <= image.height; first_row += factor) {
-    std::vector<uint16_t> column_sums(row_size);
-    for (size_t row = first_row; row < first_row + factor; ++row) {
-      std::transform(column_sums.begin(), column_sums.end(), &image.samples[row * row_size], column_sums.begin(),
-                     std::plus());
+  std::vector<uint16_t> column_sums(row_size);
+  std::vector<uint32_t> sums(row_size - (block_size - channel_count));  // Of the block that starts at each sample.
+  for (size_t row = 0; row < result.height; ++row) {
+    std::ranges::fill(column_sums, 0);
+    std::ranges::fill(sums, 0);
+    for (size_t offset = 0; offset < factor; ++offset) {
+      std::transform(column_sums.begin(), column_sums.end(), &image.samples[(row * factor + offset) * row_size],
+                     column_sums.begin(), std::plus());
     }
-    for (size_t block = 0; block + block_size <= row_size; block += block_size) {
-      for (size_t channel = 0; channel < channel_count; ++channel) {
-        uint32_t sum = 0;
-        for (size_t index = block + channel; index < block + block_size; index += channel_count) {
-          sum += column_sums[index];
-        }
-        *destination++ = (sum * reciprocal + (1U << 19)) >> 20;
+    for (size_t offset = 0; offset < block_size; offset += channel_count) {
+      std::transform(sums.begin(), sums.end(), &column_sums[offset], sums.begin(), std::plus());
+    }
+    const uint32_t* source = sums.data();
+    uint8_t* destination = &result.samples[row * result.get_row_size()];
+    for (size_t channel = 0; channel < channel_count; ++channel) {
+      for (size_t column = 0, width = result.width; column < width; ++column) {
+        destination[column * channel_count + channel] =
+            (source[column * block_size + channel] * reciprocal + (1U << 19)) >> 20;
       }
     }
   }
