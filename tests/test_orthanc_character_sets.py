@@ -81,6 +81,7 @@ def test_uncorrected_scan_gets_a_report_with_its_patient(site, attributes):
         ({"PatientID": "4711"}, {"PatientID": "Ж4711"}, "another Patient ID"),
         ({"PatientID": "Ж4712"}, {"PatientID": "4712"}, "another Patient ID"),
         ({"PatientID": "Ж4713"}, {"PatientID": "Я4713"}, "another Patient ID"),
+        ({"PatientID": " Ж4718"}, {"PatientID": " ЯЖ4718"}, "another Patient ID"),
         ({"PatientID": "4714*"}, {"PatientID": "4714*Ж"}, "another Patient ID"),
         ({"PatientID": "J1", "IssuerOfPatientID": "A"}, {"IssuerOfPatientID": "AЖ"}, "another Issuer"),
         ({"PatientID": "J2", "IssuerOfPatientID": "ГКБ"}, {"IssuerOfPatientID": "ЦРБ"}, "another Issuer"),
@@ -162,12 +163,15 @@ def test_patient_id_that_the_pacs_misreads_gets_its_report(site):
     assert site.wait_for_attempt(scan) == "delivered"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query's key lacks the leading space")
-def test_padded_patient_id_that_the_pacs_cannot_return_gets_its_report(site):
-    scan = create_scan(SpecificCharacterSet=UTF8, PatientID=" Ж4711")
-    site.archive_instance(scan)
+@pytest.mark.parametrize(
+    ("image_id", "pacs_id"), [(" Ж4711", " Ж4711"), ("Ж 4716", "  Ж 4716"), (" ЖЯЯ", " ЖЯЯ"), (" 4717*", " 4717*")]
+)
+def test_padded_patient_id_that_the_pacs_cannot_return_gets_its_report(site, image_id, pacs_id):
+    scan = create_scan(SpecificCharacterSet=UTF8, PatientID=image_id)
+    resources = site.archive_instance(change_scan(scan, PatientID=pacs_id))
     site.send_to_gateway(scan)
     assert site.wait_for_attempt(scan) == "delivered"
+    assert len(json.loads(site.orthanc.send_request(f"/studies/{resources['ParentStudy']}/instances"))) == 3
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr const char* kUtf8CharacterSet = "ISO_IR 192";
+constexpr size_t kMaxPatientIdLength = 64;
 
 std::array<DcmTagKey, 4> list_copied_tags() {
   return {DCM_PatientName, DCM_PatientBirthDate, DCM_PatientSex, DCM_AccessionNumber};
@@ -108,7 +109,8 @@ struct StudyMatcher {
   DcmDataset& study;
   size_t match_count;  // Of the query without a text key. All had the patient of `study`.
   std::chrono::seconds timeout;
-  bool has_partial_match = false;  // A key has distinguished matches whose answers were equal.
+  bool has_partial_match = false;     // A key has distinguished matches whose answers were equal.
+  size_t patient_id_space_count = 0;  // The leading spaces of the key that has confirmed the Patient ID.
 
   bool is_lossless() { return get_character_set(study) == kUtf8CharacterSet; }
 
@@ -134,6 +136,22 @@ struct StudyMatcher {
     return empty_count >= match_count;
   }
 
+  // `pattern` is in UTF-8. A PACS may compare an ID's leading spaces. Each one in the answer is such padding, or
+  // follows a lost character, and a blank answer may have had any number.
+  Result<size_t> count_padded_matches(const DcmTagKey& tag, const std::string& pattern) {
+    if (tag != DCM_PatientID) {
+      return count_matches(tag, pattern, kUtf8CharacterSet);
+    }
+    const size_t max_space_count =
+        std::min(imaging::get_verbatim_string(study, tag).find_first_not_of(' '), kMaxPatientIdLength - 1);
+    for (patient_id_space_count = 0;; ++patient_id_space_count) {
+      Result<size_t> count = count_matches(tag, std::string(patient_id_space_count, ' ') + pattern, kUtf8CharacterSet);
+      if (!count.is_ok() || *count > 0 || patient_id_space_count == max_space_count) {
+        return count;
+      }
+    }
+  }
+
   // `expected` is in UTF-8, without padding.
   Result<bool> has_value(const DcmTagKey& tag, const std::string& expected) {
     const bool is_equal = decode_value(study, tag) == expected;
@@ -152,7 +170,7 @@ struct StudyMatcher {
     TWINFER_ASSIGN_OR_RETURN(
         const size_t count, is_equal&& pattern == expected
                                 ? count_matches(tag, imaging::get_verbatim_string(study, tag), get_character_set(study))
-                                : count_matches(tag, pattern, kUtf8CharacterSet));
+                                : count_padded_matches(tag, pattern));
     has_partial_match |= count > 0 && count < match_count;
     return count >= match_count;
   }
@@ -214,9 +232,10 @@ Result<std::string> describe_patient_difference(StudyMatcher& matcher, const wir
 // Leaves only the copied attributes that are updates of `source`, and that the answer has in full.
 Status remove_unconfirmed_updates(StudyMatcher& matcher, const imaging::DicomAttributes& source) {
   const imaging::DicomAttributes text = convert_attributes_to_utf8(source);
-  // The PACS has then confirmed a key without leading spaces, and those of the answer may follow a lost character.
+  // The answer's leading spaces may then follow a lost character, so those of the confirmed key count.
   if (decode_value(matcher.study, DCM_PatientID) != normalize_identifier(text.patient_id)) {
-    matcher.study.findAndDeleteElement(DCM_PatientID);
+    TWINFER_RETURN_IF_ERROR(
+        put_strings(matcher.study, {{DCM_PatientID, std::string(matcher.patient_id_space_count, ' ') + '?'}}));
   }
   for (const DcmTagKey& tag : list_copied_tags()) {
     const auto field = std::ranges::find(imaging::get_attribute_fields(), tag, &imaging::AttributeField::tag);
