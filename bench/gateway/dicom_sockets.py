@@ -54,7 +54,9 @@ def encode_command_pdu(fields: dict[int, bytes], context_id: int = 1) -> bytes:
 
 def encode_association_pdu(kind: int, calling_ae_title: str, context_item: bytes) -> bytes:
     header = struct.pack(">H2x16s16s32x", 1, b"TWINFER".ljust(16), calling_ae_title.encode().ljust(16))
-    user_item = encode_item(0x50, encode_item(0x51, struct.pack(">I", MAX_PDU_BYTE_COUNT)) + encode_item(0x52, b"2.25.1"))
+    user_item = encode_item(
+        0x50, encode_item(0x51, struct.pack(">I", MAX_PDU_BYTE_COUNT)) + encode_item(0x52, b"2.25.1")
+    )
     return encode_pdu(kind, header + encode_item(0x10, b"1.2.840.10008.3.1.1.1") + context_item + user_item)
 
 

@@ -142,7 +142,8 @@ Status DecoderProcess::start_process() {
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-  const int error_number = posix_spawn(&process_id_, arguments[0], &actions, &attributes, arguments.data(), variables.data());
+  const int error_number =
+      posix_spawn(&process_id_, arguments[0], &actions, &attributes, arguments.data(), variables.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   close(sockets[1]);

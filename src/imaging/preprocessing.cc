@@ -22,7 +22,7 @@ Result<Image> decode_image(std::string_view file_contents, const Preprocessing& 
   // A DICOM preamble may hold anything, so this format is tested first.
   if (is_dicom(file_contents)) {
     return decode_dicom(file_contents, preprocessing.windowing,
- preprocessing.is_floating_point() || preprocessing.truncates_levels);
+                        preprocessing.is_floating_point() || preprocessing.truncates_levels);
   }
   if (file_contents.starts_with("\x89PNG")) {
     return decode_png(file_contents);

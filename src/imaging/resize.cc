@@ -56,8 +56,8 @@ std::vector<Filter> compute_filters(uint32_t input_size, ResizeAxis axis, Resize
 
 uint8_t round_to_sample(int32_t sum) { return std::clamp((sum + (1 << (kFractionBits - 1))) >> kFractionBits, 0, 255); }
 
-// A filter's coefficients as `high` * 2^kLowBitCount + `low`, padded with zeros to whole vectors. Every CPU has a vector
-// instruction for the dot product of 16-bit integers.
+// A filter's coefficients as `high` * 2^kLowBitCount + `low`, padded with zeros to whole vectors. Every CPU has a
+// vector instruction for the dot product of 16-bit integers.
 struct SplitFilter {
   static constexpr int kLowBitCount = 11;
   static constexpr size_t kVectorSize = 8;

@@ -217,8 +217,8 @@ int32_t get_stored_value(uint32_t sample, const SampleFormat& format) {
   return std::clamp((bits ^ sign_bit) - sign_bit, -limit, limit - 1);
 }
 
-Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const SampleFormat& format,
-                               Windowing windowing, bool needs_fractions) {
+Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const SampleFormat& format, Windowing windowing,
+                               bool needs_fractions) {
   TWINFER_ASSIGN_OR_RETURN(const bool is_inverted, read_inversion(dataset));
   TWINFER_ASSIGN_OR_RETURN(const Transform modality_transform, read_modality_transform(dataset, format.is_signed));
   std::vector<double> values(kRawValueCount);
