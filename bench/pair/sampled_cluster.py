@@ -93,10 +93,9 @@ class SampledCluster(Cluster):
 
     def compare_with_reference(self, scan: Path, result: Json) -> None:
         expected = self.program.run_json_command("reference", self.model, scan)
-        if result["logits_fixed_point"] != expected["logits_fixed_point"]:
-            raise RuntimeError(f"the logits of {scan} differ from the reference")
-        if result.get("masks_fixed_point") != expected.get("masks_fixed_point"):
-            raise RuntimeError(f"the masks of {scan} differ from the reference")
+        for key in ("is_out_of_range", "logits_fixed_point", "masks_fixed_point"):
+            if result.get(key) != expected.get(key):
+                raise RuntimeError(f"{key} of {scan} differs from the reference")
 
 
 @contextmanager

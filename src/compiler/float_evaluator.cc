@@ -9,7 +9,8 @@ namespace {
 
 using Eigen::Index;
 
-constexpr size_t kEvaluationMemoryBytes = size_t{3} << 30;
+constexpr size_t kMinEvaluationMemoryBytes = size_t{3} << 30;
+constexpr size_t kEvaluationMemoryDivisor = 8;
 
 }  // namespace
 
@@ -18,8 +19,10 @@ void run_evaluations(const Graph& graph, size_t copy_count, size_t count, const 
   for (const GraphNode& node : graph.nodes) {
     byte_count += copy_count * node.shape.get_element_count() * sizeof(float);
   }
+  const size_t memory_bytes =
+      std::max(kMinEvaluationMemoryBytes, get_available_memory_bytes() / kEvaluationMemoryDivisor);
   std::atomic<size_t> next_index = 0;
-  run_in_parallel(std::min(count, kEvaluationMemoryBytes / byte_count + 1), [&](size_t) {
+  run_in_parallel(std::min(count, memory_bytes / byte_count + 1), [&](size_t) {
     for (size_t index = next_index++; index < count; index = next_index++) {
       function(index);
     }

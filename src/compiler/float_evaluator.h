@@ -7,8 +7,8 @@
 
 namespace twinfer::compiler {
 
-// Calls `function(index)` for each index below `count`, on as many cores as fit in a fixed amount of memory when each
-// call holds `copy_count` copies of all the graph's tensors.
+// Calls `function(index)` for each index below `count`, on as many cores as fit in 3 GiB or an eighth of the memory
+// when each call holds `copy_count` copies of all the graph's tensors.
 void run_evaluations(const Graph& graph, size_t copy_count, size_t count, const std::function<void(size_t)>& function);
 
 // Every node's tensor.

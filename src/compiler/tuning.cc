@@ -3,6 +3,7 @@
 #include <cmath>
 #include <mutex>
 #include <numeric>
+#include <set>
 
 #include "compiler/augmentation.h"
 #include "compiler/draft.h"
@@ -189,7 +190,8 @@ class Tuner {
       if (error.is_clamped && std::isfinite(max_peak_ratio_)) {
         error = {.logit_errors = Eigen::VectorXd::Zero(error.logit_errors.size()),
                  .is_clamped = true,
-                 .map_miss_rates = std::vector<double>(error.map_miss_rates.size())};
+                 .map_miss_rates = std::vector<double>(error.map_miss_rates.size()),
+                 .nearly_clamped_tensors = std::move(error.nearly_clamped_tensors)};
       }
     }
     return errors;
@@ -286,8 +288,9 @@ class Tuner {
     for (int allocation_count = 1;; ++allocation_count) {
       options_.report_progress("Choosing bit widths", 0, validation_samples_.size());
       BitAllocation allocation;
-      TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, fit_guard_bits(ranges, sensitivity, limits, allocation));
-      TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_scored_errors(model, validation_samples_));
+      std::vector<ScanError> errors;
+      TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model,
+                               fit_guard_bits(ranges, sensitivity, limits, allocation, errors));
       const double factor = estimate_error_factor(errors, sensitivity, allocation);
       const bool is_reachable = allocation.miss_rate <= kMaxMissRate;
       if (is_reachable && factor <= limits.error_factor) {
@@ -333,23 +336,27 @@ class Tuner {
   }
 
   // The scores may tolerate so few bits in a layer that its rounding errors fill a later layer's range. Wider ranges
-  // would only scale those errors, so that layer gets further bits at the same scale.
+  // would only scale those errors, so that layer gets further bits at the same scale. Sets the `errors` of the
+  // validation samples.
   Result<model::CompiledModel> fit_guard_bits(const Ranges& ranges, const Sensitivity& sensitivity,
-                                              AllocationLimits& limits, BitAllocation& allocation) const {
+                                              AllocationLimits& limits, BitAllocation& allocation,
+                                              std::vector<ScanError>& errors) const {
     std::vector<int> guard_bits(graph_.nodes.size());
     while (true) {
       TWINFER_ASSIGN_OR_RETURN(QuantizedGraph quantized,
                                fit_rings(graph_, ranges, sensitivity, guard_bits, limits, allocation));
       const std::vector<model::TensorIndex> tensors = quantized.tensors;
       TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, assemble_model(graph_, manifest_, std::move(quantized)));
-      TWINFER_ASSIGN_OR_RETURN(
-          const auto is_nearly_clamped,
-          find_nearly_clamped_tensors(graph_, model, std::span(validation_samples_).first(calibrated_sample_count_)));
+      TWINFER_ASSIGN_OR_RETURN(errors, measure_scored_errors(model, validation_samples_));
+      std::set<model::TensorIndex> nearly_clamped_tensors;
+      for (const ScanError& error : std::span(errors).first(calibrated_sample_count_)) {
+        nearly_clamped_tensors.insert(error.nearly_clamped_tensors.begin(), error.nearly_clamped_tensors.end());
+      }
       bool has_changed = false;
       for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
         // A limit above that of a Clip would let values pass that the float model clips.
         if (const GraphNode& node = graph_.nodes[index];
-            node.has_own_scale() && !node.max_activation_bits && is_nearly_clamped[tensors[index]] != 0 &&
+            node.has_own_scale() && !node.max_activation_bits && nearly_clamped_tensors.contains(tensors[index]) &&
             guard_bits[index] < kMaxGuardBits &&
             (ranges[index] * std::exp2(guard_bits[index] + 1) <= node.upper_limit).all()) {
           int& max_bits = limits.max_accumulator_bits[index];

@@ -2,7 +2,6 @@
 
 #include <Eigen/Core>
 #include <cmath>
-#include <mutex>
 
 #include "compiler/float_evaluator.h"
 #include "compiler/heat_maps.h"
@@ -14,20 +13,17 @@ namespace {
 
 constexpr double kMaxUsedRangeFraction = 0.9;
 
-bool is_nearly_clamped(const model::Requantize& requantize, std::span<const uint32_t> values) {
-  const model::RangeChecks checks = model::get_range_checks(requantize);
-  const double lower_limit = checks.checks_lower ? requantize.minimum : -INFINITY;
-  const double upper_limit =
-      checks.checks_upper ? requantize.minimum + std::exp2(requantize.activation_bits) : INFINITY;
-  const auto [minimum, maximum] = std::ranges::minmax(values, {}, [](uint32_t value) { return int32_t(value); });
-  return int32_t(minimum) < kMaxUsedRangeFraction * lower_limit ||
-         int32_t(maximum) > kMaxUsedRangeFraction * upper_limit;
-}
-
-bool is_nearly_clamped(const model::Spline& spline, std::span<const uint32_t> values) {
-  return spline.checks_upper && std::ranges::any_of(values, [&](uint32_t value) {
-           return int32_t(value) > kMaxUsedRangeFraction * spline.limit;
-         });
+bool is_nearly_clamped(const model::Operation& operation, model::Interval values) {
+  const auto minimum = static_cast<double>(values.minimum);
+  const auto maximum = static_cast<double>(values.maximum);
+  if (const auto* requantize = std::get_if<model::Requantize>(&operation)) {
+    const model::RangeChecks checks = model::get_range_checks(*requantize);
+    const double upper_limit = requantize->minimum + std::exp2(requantize->activation_bits);
+    return (checks.checks_lower && minimum < kMaxUsedRangeFraction * requantize->minimum) ||
+           (checks.checks_upper && maximum > kMaxUsedRangeFraction * upper_limit);
+  }
+  const auto* spline = std::get_if<model::Spline>(&operation);
+  return spline != nullptr && spline->checks_upper && maximum > kMaxUsedRangeFraction * spline->limit;
 }
 
 Eigen::VectorXd subtract_values(const std::vector<double>& actual, const std::vector<double>& expected) {
@@ -37,7 +33,13 @@ Eigen::VectorXd subtract_values(const std::vector<double>& actual, const std::ve
 Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& manifest, const model::Evaluator& evaluator,
                                  const Sample& sample) {
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, model::quantize_pixels(manifest, sample.pixels));
-  TWINFER_ASSIGN_OR_RETURN(const model::Evaluation evaluation, evaluator.evaluate_with_clamp_count(input));
+  std::vector<model::TensorIndex> nearly_clamped_tensors;
+  const auto visit_gate = [&](model::TensorIndex tensor, model::Interval values) {
+    if (is_nearly_clamped(manifest.program.nodes[tensor].operation, values)) {
+      nearly_clamped_tensors.push_back(tensor);
+    }
+  };
+  TWINFER_ASSIGN_OR_RETURN(const model::Evaluation evaluation, evaluator.evaluate_with_clamp_count(input, visit_gate));
   const model::Prediction actual = model::compute_prediction(manifest, evaluation.logits_fixed_point);
   const std::vector<double> expected_scores = compute_scores(graph, manifest.outputs, sample.float_logits);
   std::vector<double> logits;
@@ -51,6 +53,7 @@ Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& mani
                   subtract_values(actual.scores, expected_scores).lpNorm<Eigen::Infinity>(),
                   evaluation.is_out_of_range()};
   error.scores = actual.scores;
+  error.nearly_clamped_tensors = std::move(nearly_clamped_tensors);
   if (model::has_heat_maps(manifest)) {
     const std::vector<double> expected = apply_outputs(graph, manifest.outputs, sample.float_logits);
     if (!actual.heat_maps.empty()) {
@@ -129,30 +132,6 @@ Result<size_t> count_out_of_range_images(const Graph& graph, const model::Compil
     count += evaluation->is_out_of_range() ? 1 : 0;
   }
   return count;
-}
-
-Result<std::vector<uint8_t>> find_nearly_clamped_tensors(const Graph& graph, const model::CompiledModel& model,
-                                                         std::span<const Sample> samples) {
-  const model::Program& program = model.manifest.program;
-  TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(program, model.parameters));
-  Result<std::vector<uint8_t>> flags = std::vector<uint8_t>(program.nodes.size());
-  std::mutex mutex;
-  run_evaluations(graph, 1, samples.size(), [&](size_t sample_index) {
-    const Result<RingArray> input = model::quantize_pixels(model.manifest, samples[sample_index].pixels);
-    const auto tensors = input.is_ok() ? evaluator.evaluate_tensors(*input) : input.get_error();
-    const std::scoped_lock lock(mutex);
-    if (!tensors.is_ok()) {
-      flags = tensors.get_error();
-    }
-    for (size_t index = 0; flags.is_ok() && index < program.nodes.size(); ++index) {
-      if (const auto* requantize = std::get_if<model::Requantize>(&program.nodes[index].operation)) {
-        (*flags)[index] |= is_nearly_clamped(*requantize, (*tensors)[index]) ? 1 : 0;
-      } else if (const auto* spline = std::get_if<model::Spline>(&program.nodes[index].operation)) {
-        (*flags)[index] |= is_nearly_clamped(*spline, (*tensors)[index]) ? 1 : 0;
-      }
-    }
-  });
-  return flags;
 }
 
 ErrorSummary summarize_errors(std::span<const ScanError> errors) {

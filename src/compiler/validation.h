@@ -21,6 +21,9 @@ struct ScanError {
   std::optional<double> min_map_correlation;
   std::vector<double> map_miss_rates;  // For each map output, the fraction of its cells beyond kHeatMapTolerance.
   std::vector<double> scores;          // The compiled model's.
+  // The Requantize and Spline nodes that come close to a checked limit. For a calibrated scan, the ranges leave more
+  // room than that in float32, so rounding errors have used it.
+  std::vector<model::TensorIndex> nearly_clamped_tensors;
 };
 
 // Sets the `typical_magnitude` of each map output.
@@ -33,11 +36,6 @@ Result<std::vector<ScanError>> measure_errors(const Graph& graph, const model::C
 // The images that would get no score. See model::Evaluation::is_out_of_range().
 Result<size_t> count_out_of_range_images(const Graph& graph, const model::CompiledModel& model,
                                          std::span<const imaging::PixelTensor> images);
-
-// For each tensor, whether it is a Requantize or a Spline that some sample drives close to a checked limit. The
-// ranges leave more room than that in float32, so rounding errors have used it.
-Result<std::vector<uint8_t>> find_nearly_clamped_tensors(const Graph& graph, const model::CompiledModel& model,
-                                                         std::span<const Sample> samples);
 
 struct ErrorSummary {
   size_t scan_count = 0;

@@ -35,6 +35,16 @@ Status evaluate_checked_node(const EvaluationContext<Word>& context) {
   });
 }
 
+template <ring::RingWord Word>
+Interval find_hull(std::span<const Word> words) {
+  Interval hull{INT64_MAX, INT64_MIN};
+  for (const Word word : words) {
+    const int64_t value = static_cast<std::make_signed_t<Word>>(word);
+    hull = join_intervals(hull, {value, value});
+  }
+  return hull;
+}
+
 // For each node, whether an output depends on it. The servers evaluate no other node.
 std::vector<bool> find_used_nodes(const Program& program) {
   std::vector<bool> is_used(program.nodes.size());
@@ -92,10 +102,11 @@ Result<std::vector<int64_t>> Evaluator::evaluate_scan(std::span<const uint32_t> 
   return std::move(evaluation.logits_fixed_point);
 }
 
-Result<Evaluation> Evaluator::evaluate_with_clamp_count(std::span<const uint32_t> input) const {
+Result<Evaluation> Evaluator::evaluate_with_clamp_count(std::span<const uint32_t> input,
+                                                        const GateVisitor& visit_gate) const {
   size_t clamped_count = 0;
   const auto evaluate = [&](const auto& nodes) {
-    return evaluate_nodes(nodes, input, /*keeps_all_tensors=*/false, clamped_count);
+    return evaluate_nodes(nodes, input, /*keeps_all_tensors=*/false, clamped_count, visit_gate);
   };
   TWINFER_ASSIGN_OR_RETURN(const auto tensors, std::visit(evaluate, nodes_));
   std::vector<uint32_t> ring_values;
@@ -115,7 +126,7 @@ Result<std::vector<RingArray>> Evaluator::evaluate_tensors(std::span<const uint3
 template <ring::RingWord Word>
 Result<std::vector<RingArray>> Evaluator::evaluate_nodes(const std::vector<PreparedNode<Word>>& nodes,
                                                          std::span<const uint32_t> input, bool keeps_all_tensors,
-                                                         size_t& clamped_count) const {
+                                                         size_t& clamped_count, const GateVisitor& visit_gate) const {
   if (const size_t expected_size = program_.nodes[0].shape.get_element_count(); input.size() != expected_size) {
     return make_error(ErrorCode::kInvalidArgument, "the input has {} elements, expected {}", input.size(),
                       expected_size);
@@ -135,6 +146,9 @@ Result<std::vector<RingArray>> Evaluator::evaluate_nodes(const std::vector<Prepa
                                           tensors[index],    reaches_output[index] ? clamped_count : ignored_count};
     if (const Status status = evaluate_checked_node(context); !status.is_ok()) {
       return add_context(status.get_error(), describe_node(program_, index));
+    }
+    if (visit_gate && get_declared_range(node.operation)) {
+      visit_gate(index, find_hull<Word>(tensors[index]));
     }
     for (const TensorIndex consumed : node.inputs) {
       if (!keeps_all_tensors && last_consumers_[consumed] == index) {

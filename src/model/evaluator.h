@@ -1,12 +1,14 @@
 // The sequential plaintext evaluation that defines every scan's result.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "model/bounds.h"
 #include "model/program.h"
 #include "ring/convolution.h"
 
@@ -44,8 +46,11 @@ class Evaluator {
   // The fixed-point logits for an input in two's complement. Fails if a value is outside its declared width.
   Result<std::vector<int64_t>> evaluate_scan(std::span<const uint32_t> input) const;
 
-  // The same evaluation, which also counts the clamped activations.
-  Result<Evaluation> evaluate_with_clamp_count(std::span<const uint32_t> input) const;
+  // The same evaluation, which also counts the clamped activations. Any `visit_gate` gets the hull of the results of
+  // each node that has a declared range.
+  using GateVisitor = std::function<void(TensorIndex, Interval)>;
+  Result<Evaluation> evaluate_with_clamp_count(std::span<const uint32_t> input,
+                                               const GateVisitor& visit_gate = nullptr) const;
 
   // The same evaluation, but returns every node's tensor modulo 2^32.
   Result<std::vector<RingArray>> evaluate_tensors(std::span<const uint32_t> input) const;
@@ -63,7 +68,7 @@ class Evaluator {
   template <ring::RingWord Word>
   Result<std::vector<RingArray>> evaluate_nodes(const std::vector<PreparedNode<Word>>& nodes,
                                                 std::span<const uint32_t> input, bool keeps_all_tensors,
-                                                size_t& clamped_count) const;
+                                                size_t& clamped_count, const GateVisitor& visit_gate = nullptr) const;
 
   Program program_;
   std::variant<std::vector<PreparedNode<uint32_t>>, std::vector<PreparedNode<uint64_t>>> nodes_;

@@ -13,9 +13,11 @@ size_t count_weights_per_channel(const Convolution& convolution, const NodeView&
 // `window_norm` bounds the Euclidean norm of the inputs of one output.
 void apply_cauchy_schwarz(const NodeParameters& parameters, __int128_t window_norm, std::vector<WideInterval>& sums) {
   std::vector<__int128_t> squared_norms(sums.size());
-  for (size_t index = 0; index < parameters.weights.size(); ++index) {
-    const int64_t weight = static_cast<int32_t>(parameters.weights[index]);
-    squared_norms[index % sums.size()] += __int128_t{weight} * weight;
+  for (size_t offset = 0; offset < parameters.weights.size(); offset += sums.size()) {
+    for (size_t output = 0; output < sums.size(); ++output) {
+      const int64_t weight = static_cast<int32_t>(parameters.weights[offset + output]);
+      squared_norms[output] += __int128_t{weight} * weight;
+    }
   }
   for (size_t output = 0; output < sums.size(); ++output) {
     sums[output].intersect_with(join_words(parameters.bias, parameters.high_bias, output),

@@ -41,13 +41,21 @@ Status evaluate_spline_node(const Spline& spline, const EvaluationContext<Word>&
   const int64_t first_limited_input = get_first_limited_input(spline);
   const Word origin = static_cast<Word>(first_input) << spline.shift;
   const std::span<const Word> input = context.get_input_values();
+  // A large tensor has each input of the table many times.
+  const int64_t tabulated_count = get_table_size(spline) - first_input;
+  std::vector<int64_t> values(std::ssize(input) > 2 * tabulated_count ? tabulated_count : 0);
+  for (int64_t offset = 0; offset < std::ssize(values); ++offset) {
+    values[offset] = evaluate_spline(spline, first_input + offset);
+  }
   size_t clamped_count = 0;
   for (size_t index = 0; index < input.size(); ++index) {
     const int64_t quotient =
         first_input + (static_cast<std::make_signed_t<Word>>(input[index] - origin) >> spline.shift);
     clamped_count += static_cast<size_t>((spline.checks_lower && quotient < first_input) ||
                                          (spline.checks_upper && quotient >= first_limited_input));
-    context.output[index] = static_cast<Word>(evaluate_spline(spline, quotient));
+    const auto offset = static_cast<size_t>(quotient - first_input);
+    context.output[index] =
+        static_cast<Word>(offset < values.size() ? values[offset] : evaluate_spline(spline, quotient));
   }
   context.clamped_count += clamped_count;
   return {};
