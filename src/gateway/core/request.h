@@ -38,6 +38,17 @@ inline const char* get_name(RequestState state) {
 // Which reports come with an overlay. kWithFindings: those of a model with thresholds or heat maps.
 enum class OverlayPolicy : uint8_t { kNever, kWithFindings, kAlways };
 
+// The name of [dicom.reports] among the destinations. Stored in the spool.
+inline constexpr std::string_view kPacsDestination = "pacs";
+
+// A destination that takes the results of a request's model.
+struct DeliveryRoute {
+  std::string destination{kPacsDestination};
+  bool needs_preview = true;
+  // Otherwise it does not take this sender's images, and gets only the correction of a request that it was selected for.
+  bool is_selected = true;
+};
+
 // The state changes once, from kPending, and is reported only after it is durable.
 struct RequestRecord {
   RequestId id;

@@ -59,8 +59,8 @@ Json describe_stages(const FoundRequest& request) {
     end_stage("evaluation", result->end_us());
     end_stage("commit", latency_us);
   }
-  if (stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED) {
-    stages["report"] = convert_to_seconds(stored.report_end_time_us() - stored.end_time_us());
+  if (!stored.deliveries().empty() && stored.deliveries(0).outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+    stages["report"] = convert_to_seconds(stored.deliveries(0).end_time_us() - stored.end_time_us());
   }
   return stages;
 }
@@ -100,10 +100,10 @@ ReportStatus explain_undelivered_report(const ReportColumns& report, bool is_pen
                                   : ReportStatus{"queued", "it is being sent, or waits behind other reports"};
 }
 
-ReportStatus explain_absent_report(const wire::SpooledRequest& stored) {
-  switch (stored.report_outcome()) {
+ReportStatus explain_absent_report(const wire::SpooledRequest& stored, const wire::Delivery& delivery) {
+  switch (delivery.outcome()) {
     case wire::REPORT_OUTCOME_DELIVERED:
-      return {"delivered", "the PACS confirmed it"};
+      return {"delivered", delivery.destination() == kPacsDestination ? "the PACS confirmed it" : "the peer confirmed it"};
     case wire::REPORT_OUTCOME_DROPPED:
       return {"dropped", "a client dropped it; see the access log"};
     case wire::REPORT_OUTCOME_SUPERSEDED:
@@ -121,17 +121,36 @@ ReportStatus explain_absent_report(const wire::SpooledRequest& stored) {
   if (stored.is_withdrawn() || !stored.has_origin()) {
     return {"unknown", "an earlier release or a recovery of the spool has not recorded it"};
   }
-  return {"not_requested", "the gateway had no [dicom.reports]"};
+  return {"not_requested", "the gateway had no [dicom.reports], or no destination for its model and sender"};
 }
 
-Json describe_report(const FoundRequest& request, const std::string& outage) {
-  const wire::SpooledRequest& stored = request.stored;
-  const auto [name, cause] = request.report ? explain_undelivered_report(*request.report, request.is_pending(), outage)
-                                            : explain_absent_report(stored);
+using Outages = std::map<std::string, std::string>;
+
+Json describe_report(const FoundRequest& request, const wire::Delivery& delivery, const Outages& outages) {
+  const auto report = request.reports.find(delivery.destination());
+  const auto outage = outages.find(delivery.destination());
+  const bool is_undelivered = report != request.reports.end();
+  const auto [name, cause] = is_undelivered ? explain_undelivered_report(report->second, request.is_pending(),
+                                                                         outage == outages.end() ? "" : outage->second)
+                                            : explain_absent_report(request.stored, delivery);
   return {{"status", name},
           {"cause", cause},
-          {"refusal_count", request.report ? request.report->refusal_count : stored.report_refusal_count()},
-          {"may_be_in_pacs", !stored.report_reference().empty() || std::string_view(name) == "unknown"}};
+          {"refusal_count", is_undelivered ? report->second.refusal_count : delivery.refusal_count()},
+          {"may_be_in_pacs", !request.stored.report_reference().empty() || std::string_view(name) == "unknown"}};
+}
+
+// `report` is the first destination's, which is the PACS if that has one. `destinations` has each if there are others.
+Json describe_reports(const FoundRequest& request, const Outages& outages) {
+  const auto& deliveries = request.stored.deliveries();
+  Json description = {
+      {"report", describe_report(request, deliveries.empty() ? wire::Delivery() : deliveries[0], outages)}};
+  for (const wire::Delivery& delivery : deliveries) {
+    if (deliveries.size() > 1 || delivery.destination() != kPacsDestination) {
+      (description["destinations"][delivery.destination()] = describe_report(request, delivery, outages))
+          .erase("may_be_in_pacs");
+    }
+  }
+  return description;
 }
 
 std::string explain_wait(const FoundRequest& request, const Status& readiness) {
@@ -142,7 +161,7 @@ std::string explain_wait(const FoundRequest& request, const Status& readiness) {
   return last_error.empty() ? cause : fmt::format("{}; the last error: {}", cause, last_error);
 }
 
-Json explain_request(const FoundRequest& request, const std::string& report_outage, const Status& readiness) {
+Json explain_request(const FoundRequest& request, const Outages& outages, const Status& readiness) {
   const wire::SpooledRequest& stored = request.stored;
   if (request.is_damaged) {
     return {{"request_id", request.id.to_hex()}, {"status", "damaged"}};
@@ -165,8 +184,8 @@ Json explain_request(const FoundRequest& request, const std::string& report_outa
   }
   explanation.update({{"stages_s", describe_stages(request)},
                       {"attempt_count", stored.history().attempt_count()},
-                      {"attempts", describe_attempts(stored.history())},
-                      {"report", describe_report(request, report_outage)}});
+                      {"attempts", describe_attempts(stored.history())}});
+  explanation.update(describe_reports(request, outages));
   if (stored.has_recheck()) {
     explanation["recheck"] = describe_recheck(stored.recheck());
   }
@@ -195,6 +214,7 @@ Json describe_recheck(const wire::RecheckState& state) {
   const auto convert_uids = [](const auto& uids) { return std::vector<std::string>(uids.begin(), uids.end()); };
   const char* alert = state.alert() == wire::RecheckState::ALERT_IMAGE_ABSENT      ? "image_absent"
                       : state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED ? "report_rejected"
+                      : state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED ? "copy_orphaned"
                                                                                    : "several_patients";
   return {{"is_orphaned", state.is_orphaned()},
           {"alert", state.alert() == wire::RecheckState::ALERT_NONE ? Json() : Json(alert)},
@@ -208,7 +228,7 @@ Json explain_matches(const SearchResult& matches, const Status& readiness) {
   const std::span requests(matches.requests);
   Json explanations = Json::array();
   for (const FoundRequest& request : requests.last(std::min(requests.size(), kMaxListedCount))) {
-    explanations.push_back(explain_request(request, matches.report_outage, readiness));
+    explanations.push_back(explain_request(request, matches.report_outages, readiness));
   }
   std::vector<std::string> kept_copy_ids;
   std::ranges::transform(matches.kept_copy_ids, std::back_inserter(kept_copy_ids), &RequestId::to_hex);

@@ -33,7 +33,8 @@ void record_action(const RouteContext& context, const HttpRequest& request, std:
 }
 
 HttpResponse make_page_response(Json descriptions) {
-  const Json next_id = descriptions.size() == kMaxListedReportCount ? descriptions.back()["request_id"] : Json();
+  // A request has a report for each destination, and a page has all of them.
+  const Json next_id = descriptions.size() >= kMaxListedReportCount ? descriptions.back()["request_id"] : Json();
   return make_json_response({{"reports", std::move(descriptions)}, {"next_after", next_id}});
 }
 
@@ -52,8 +53,11 @@ Result<HttpResponse> list_reports(const RouteContext& context, HttpRequest& requ
   Json descriptions = Json::array();
   AccessEvent event = {"list_reports"};
   for (const ReportSummary& report : reports) {
-    event.request_ids.push_back(report.request_id);
+    if (event.request_ids.empty() || event.request_ids.back() != report.request_id) {
+ event.request_ids.push_back(report.request_id);
+}
     descriptions.push_back({{"request_id", report.request_id.to_hex()},
+{"destination", report.destination},
                             {"priority", get_name(report.priority)},
                             {"refusal_count", report.refusal_count},
                             {"is_overdue", report.is_overdue},
@@ -123,6 +127,29 @@ Result<HttpResponse> drop_report(const RouteContext& context, HttpRequest& reque
   return make_json_response({{"report_count", 1}});
 }
 
+Result<HttpResponse> drop_destination(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "drop_report"));
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"destination"}));
+  const std::string destination = request.get_parameter("destination");
+  if (destination.empty() || context.delivery.has_destination(destination)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "destination is '{:.80}', expected one that this gateway's configuration no longer has",
+                      destination);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().drop_destination(destination));
+  record_action(context, request, "drop_report", std::nullopt);
+  return make_json_response({{"report_count", report_count}});
+}
+
+Result<HttpResponse> acknowledge_alert(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "acknowledge_alert"));
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
+  TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
+  TWINFER_RETURN_IF_ERROR(acknowledge_copy_alert(context.spool.get_database(), id));
+  record_action(context, request, "acknowledge_alert", id);
+  return make_json_response({{"report_count", 1}});
+}
+
 }  // namespace
 
 Result<std::optional<RequestId>> parse_after_id(const HttpRequest& request) {
@@ -140,6 +167,8 @@ void add_report_routes(HttpServer& server, const RouteContext& context) {
   server.add_route(kGet, "/v1/reports/held", create_handler(context, list_held_reports));
   server.add_route(kPost, "/v1/reports(?:/([^/]+))?/release", create_handler(context, release_holds));
   server.add_route(kPost, "/v1/reports/([^/]+)/drop", create_handler(context, drop_report));
+  server.add_route(kPost, "/v1/reports/drop", create_handler(context, drop_destination));
+  server.add_route(kPost, "/v1/reports/([^/]+)/acknowledge", create_handler(context, acknowledge_alert));
 }
 
 }  // namespace twinfer::gateway

@@ -67,11 +67,17 @@ bool is_equal_submission(const ImageEvent& image, const RelatedRecord& record) {
 }
 
 // Otherwise only a new request can give the result or the report.
-bool can_serve_resend(const RelatedRecord& record, bool needs_report) {
+bool can_serve_resend(const RelatedRecord& record, const SubmissionEvent& submission) {
+  std::set<std::string> missing_destinations = submission.destinations;
+  for (const wire::Delivery& delivery : record.stored->deliveries()) {
+    if (delivery.outcome() != wire::REPORT_OUTCOME_DROPPED) {
+      missing_destinations.erase(delivery.destination());
+    }
+  }
   const bool has_report =
       !record.is_report_lost && (is_undelivered(record.report_state) || record.report_state == ReportState::kDelivered);
   return RequestState(record.stored->state()) != RequestState::kFailed && !record.stored->is_withdrawn() &&
-         (has_report || !needs_report);
+         ((has_report && missing_destinations.empty()) || !submission.needs_report);
 }
 
 bool is_unfinished(const RelatedRecord& record) {
@@ -144,7 +150,7 @@ Decision decide_event(const SubmissionEvent& submission, Records records) {
       continue;
     }
     const bool is_equal = is_equal_submission(submission, record);
-    if (is_equal && can_serve_resend(record, submission.needs_report)) {
+    if (is_equal && can_serve_resend(record, submission)) {
       return decide_resend(submission, record, index, !order.is_ok());
     }
     if (!is_equal && !has_instance) {

@@ -68,6 +68,7 @@ struct SubmissionEvent : ImageEvent {
   // earlier report of it was cancelled.
   std::optional<HoldCause> replay_cause;
   bool may_precede_refusal = false;  // A refused version of the image may be later.
+  std::set<std::string> destinations;  // With `needs_report`. An equal request must have a report for each.
 };
 
 // An image that gets no request. It has no report of its own, but it may show that another one is outdated.

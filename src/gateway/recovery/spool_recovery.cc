@@ -117,7 +117,7 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     spool.requests[id].contents.encoded_input = *std::move(input);
   } else if (auto preview = open_column("previews", 2, 1)) {
     spool.requests[id].contents.preview = *std::move(preview);
-  } else if (auto context = open_column("reports", 8, 6)) {
+  } else if (auto context = open_column("reports", row.size() == 8 ? 8 : 9, 6)) {  // 8 before format 5.
     RequestContents& contents = spool.requests[id].contents;
     contents.delivery_context = *std::move(context);
     contents.hold_cause = std::max(contents.hold_cause.value_or(HoldCause::kRestoredSpool), HoldCause(row[7].integer));

@@ -33,7 +33,7 @@ RequestContents export_request(Transaction& transaction, const RequestRow& row, 
                               std::move(encoded_input),
                               row.delivery_context.value_or(""),
                               row.delivery_context ? load_preview(transaction, row) : "",
-                              row.report ? row.report->hold_cause : std::nullopt};
+                              row.get_hold_cause()};
   wire::SpooledRequest& stored = contents.stored;
   stored.clear_last_submission_number();  // The target has its own event numbers.
   stored.set_move_id(transaction.get_state().move_id());
@@ -61,7 +61,7 @@ std::vector<ExportedRequest> export_batch(Transaction& transaction, uint64_t& la
     const bool lacks_input =
         RequestState(row.stored->state()) == RequestState::kPending && contents.encoded_input.empty();
     summary.damaged_count +=
-        size_t((row.report && !row.delivery_context) || lacks_input || contents.version == nullptr);
+        size_t((!row.reports.empty() && !row.delivery_context) || lacks_input || contents.version == nullptr);
     summary.count_request(contents);
   }
   return batch;

@@ -65,6 +65,12 @@ RequestContents create_contents(const NewRequest& request) {
   *stored.mutable_origin() = request.origin;
   stored.set_input_checksum(compute_input_checksum(request.input));
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
+  for (const DeliveryRoute& route : request.delivery_context.empty() ? std::vector<DeliveryRoute>() : request.routes) {
+    wire::Delivery& delivery =
+        route.is_selected ? *stored.add_deliveries() : contents.unselected_deliveries.emplace_back();
+    delivery.set_destination(route.destination);
+    delivery.set_needs_preview(route.needs_preview);
+  }
   return contents;
 }
 
@@ -149,7 +155,7 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
   const double limit_bytes = std::min(double(option_bytes), volume_bytes) * kCapacityFractions[size_t(priority)];
   int64_t free_bytes = int64_t(limit_bytes) - used_bytes -
                        int64_t(is_result_budget ? kRowOverheadBytes + get_result_bytes(contents.version)
-                                                : contents.encoded_input.size() + contents.delivery_context.size() +
+                                                : contents.encoded_input.size() + contents.delivery_context.size() * size_t(contents.stored.deliveries_size()) +
                                                       contents.preview.size());
   const QueueKey own_key = get_queue_key(transaction, contents.stored);
   int64_t version_bytes = 0;
@@ -217,13 +223,16 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
                                   std::span<RequestRow> rows, uint64_t acceptor_token) {
   Transaction& transaction = attempt.transaction;
   TWINFER_RETURN_IF_ERROR(attempt.check_erasure());
-  const bool needs_report = !request.delivery_context.empty();
-  const SubmissionEvent event = {attempt.create_event(request.resend_key),
-                                 request.record.priority,
-                                 needs_report,
-                                 needs_report && is_rejected_image(transaction, attempt.get_image()),
-                                 needs_report ? find_replay_cause(transaction, attempt.get_image()) : std::nullopt,
-                                 may_precede_refusal(attempt, request)};
+  const bool may_get_report = !request.delivery_context.empty();
+  SubmissionEvent event = {attempt.create_event(request.resend_key),
+                           request.record.priority,
+                           !contents.stored.deliveries().empty(),
+                           may_get_report && is_rejected_image(transaction, attempt.get_image()),
+                           may_get_report ? find_replay_cause(transaction, attempt.get_image()) : std::nullopt,
+                           may_precede_refusal(attempt, request)};
+  for (const wire::Delivery& delivery : contents.stored.deliveries()) {
+    event.destinations.insert(delivery.destination());
+  }
   const Decision decision = reconcile_rows(transaction, event, rows, &contents, [&]() -> Status {
     TWINFER_RETURN_IF_ERROR(check_budget(attempt, contents, /*is_result_budget=*/false));
     return check_budget(attempt, contents, /*is_result_budget=*/true);
@@ -234,7 +243,9 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, row.id, row.stored));
     return Acceptance{std::move(record), true};
   }
-  if (contents.hold_cause) {
+  if (contents.stored.deliveries().empty()) {
+    contents.delivery_context.clear();
+  } else if (contents.hold_cause) {
     spdlog::warn("the report of request {} is held: {}", request.record.id.to_hex(), get_name(*contents.hold_cause));
   }
   contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());

@@ -26,6 +26,7 @@ struct NewRequest {
   std::string preview;  // The pixels for the report's overlay, if it has one.
   std::string sender;
   std::string delivery_context;
+  std::vector<DeliveryRoute> routes = {{}};  // With a delivery context.
 
   ResendKey resend_key;
   wire::RequestOrigin origin;

@@ -1,5 +1,9 @@
 #include "gateway/spool/migrations.h"
 
+#include <absl/strings/match.h>
+
+#include "gateway/core/request.h"
+
 namespace twinfer::gateway {
 
 // Times are those of the spool's clock. Every query in steady operation reads a bounded range of one of these indexes.
@@ -64,6 +68,18 @@ const std::vector<Migration>& list_migrations() {
            "CREATE TABLE queues (revision BIGINT NOT NULL, priority BIGINT, version_id BYTEA, sender BYTEA, "
            "request_count BIGINT, byte_count BIGINT, min_number BIGINT)",
            "CREATE INDEX queues_by_revision ON queues (revision)",
+
+           // A request has one row for each destination. ?1 is kPacsDestination.
+           "DROP INDEX reports_by_lane",
+           "ALTER TABLE reports RENAME TO former_reports",
+           "CREATE TABLE reports (request_id BYTEA NOT NULL, lane BIGINT, lease_token BIGINT NOT NULL, "
+           "due_us BIGINT NOT NULL, refusal_count BIGINT NOT NULL, last_error BYTEA, context BYTEA NOT NULL, "
+           "hold_cause BIGINT, destination BYTEA NOT NULL, PRIMARY KEY (request_id, destination))",
+           "INSERT INTO reports SELECT request_id, lane, lease_token, due_us, refusal_count, last_error, context, "
+           "hold_cause, ?1 FROM former_reports",
+           "DROP TABLE former_reports",
+           "CREATE INDEX reports_by_lane ON reports (lane, due_us)",
+           "CREATE INDEX reports_by_destination ON reports (destination, lane, due_us)",
        }}};
   return kMigrations;
 }
@@ -73,7 +89,11 @@ void apply_migrations(storage::SqlConnection& connection) {
   for (const Migration& migration : list_migrations()) {
     if (!connection.has_table(migration.table_name)) {
       for (const char* statement : migration.statements) {
-        connection.execute_statement(statement);
+        if (absl::StrContains(statement, "?1")) {
+          connection.execute_statement(statement, {kPacsDestination});
+        } else {
+          connection.execute_statement(statement);
+        }
       }
     }
   }

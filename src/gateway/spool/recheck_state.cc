@@ -14,6 +14,13 @@ std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark m
   return list_indexed_ids(transaction, IdentifierKind::kRecheckMark, std::to_string(int(mark)), after_id, max_count);
 }
 
+void clear_acknowledged_alert(const wire::SpooledRequest& stored, wire::RecheckState& state) {
+  if (stored.is_copy_alert_acknowledged() && state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED) {
+    state.clear_alert();
+    state.clear_alert_detail();
+  }
+}
+
 }  // namespace
 
 bool needs_recheck(const wire::SpooledRequest& stored) {
@@ -61,6 +68,7 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
     if (row && row->stored &&
         (is_checked_soon || row->stored->recheck().revision() == request.stored.recheck().revision())) {
       wire::SpooledRequest& stored = *row->stored;
+      clear_acknowledged_alert(stored, state);
       state.set_revision(stored.recheck().revision() + 1);
       *stored.mutable_recheck() = state;
       stored.set_is_withdrawn(stored.is_withdrawn() || withdraws_report);
@@ -70,6 +78,19 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
   });
   *request.stored.mutable_recheck() = std::move(state);
   return status;
+}
+
+Status acknowledge_copy_alert(SpoolDatabase& database, RequestId id) {
+  return database.run_concurrent({}, [&](Transaction& transaction) -> Status {
+    std::optional<RequestRow> row = lock_row(transaction, id.to_bytes());
+    if (!row || !row->stored || row->stored->recheck().alert() != wire::RecheckState::ALERT_COPY_ORPHANED) {
+      return make_error(ErrorCode::kNotFound, "request {} does not have the alert copy_orphaned", id.to_hex());
+    }
+    row->stored->set_is_copy_alert_acknowledged(true);
+    clear_acknowledged_alert(*row->stored, *row->stored->mutable_recheck());
+    save_row(transaction, *row);
+    return {};
+  });
 }
 
 RecheckCounts count_recheck_marks(Transaction& transaction) {

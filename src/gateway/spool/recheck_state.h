@@ -31,6 +31,8 @@ Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& databas
 // With `withdraws_report`, a resend of the image gets a new report.
 Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, wire::RecheckState state,
                            bool withdraws_report = false);
+// Ends ALERT_COPY_ORPHANED for the rest of the request's life. kNotFound if the request lacks that alert.
+Status acknowledge_copy_alert(SpoolDatabase& database, RequestId id);
 
 RecheckCounts count_recheck_marks(Transaction& transaction);
 // The first ones above `after_id`, by request id.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/tombstone_store.h"
@@ -19,6 +20,7 @@ constexpr size_t kMaxPassedCount = 16;
 constexpr size_t kReleaseBatchSize = 64;
 // Bounds the delay of a retry, and of a report whose lease has ended.
 constexpr Duration kReportPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kStudyRetryDelay = std::chrono::milliseconds(20);
 
 // The statement must bind kOverduePrefix as ?1.
 std::string get_overdue_condition() {
@@ -42,14 +44,14 @@ std::string find_due_report(Transaction& transaction, const ReportFilter& filter
   std::string selections;
   for (uint64_t lane = 0; lane <= get_lane(filter.lowest_priority, true); lane += filter.includes_retries ? 1 : 2) {
     selections += fmt::format(
-        "(SELECT request_id FROM reports WHERE lane = {} AND due_us BETWEEN ?{} AND ?7 AND {} ORDER BY due_us LIMIT "
-        "1), ",
+        "(SELECT request_id FROM reports WHERE destination = ?8 AND lane = {} AND due_us BETWEEN ?{} AND ?7 AND {} "
+        "ORDER BY due_us LIMIT 1), ",
         lane, lane + 1, transaction.get_claim_condition("request_id"));
   }
   const auto get_bound = [&](uint64_t lane) { return get_min_due_us(transaction, lane); };
   const std::vector<std::string> ids = transaction.query_ids(
       fmt::format("SELECT coalesce({}NULL)", selections),
-      {get_bound(0), get_bound(1), get_bound(2), get_bound(3), get_bound(4), get_bound(5), transaction.get_clock_us()});
+      {get_bound(0), get_bound(1), get_bound(2), get_bound(3), get_bound(4), get_bound(5), transaction.get_clock_us(), filter.destination});
   return ids.empty() ? "" : ids[0];
 }
 
@@ -70,34 +72,38 @@ void record_refusals(Transaction& transaction, ReportColumns& report, uint64_t c
 }
 
 // A damaged report gets no further attempts, so that it raises the alert and holds up no other.
-std::optional<LeasedReport> lease_report(Transaction& transaction, RequestRow& row) {
-  ReportColumns& columns = row.report.value();
+std::optional<LeasedReport> lease_report(Transaction& transaction, RequestRow& row, const std::string& destination) {
+  ReportColumns& columns = row.reports.at(destination);
+  const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, destination) : nullptr;
   Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
-  if (!row.delivery_context || !row.stored || !record.is_ok() || record->state == RequestState::kPending) {
+  if (!row.delivery_context || delivery == nullptr || !record.is_ok() || record->state == RequestState::kPending) {
     record_refusals(transaction, columns, ReportQueue::kMaxRefusalCount,
                     record.is_ok() ? "the spool's copy of the report is damaged; send the image again"
                                    : record.get_error().message);
     spdlog::error("an undelivered report in the spool is damaged");
     return std::nullopt;
   }
-  const wire::SpooledRequest& stored = *row.stored;
+  const wire::SpooledRequest& stored = row.stored.value();
   const Lease lease = transaction.create_lease("reports", row.id);
   columns.lease_token = lease->token;
   columns.due_us = transaction.get_lease_end_us();
   return LeasedReport{
       .lease = lease,
+      .destination = destination,
+      .study_uid = row.get_image().study_instance_uid(),
       .record = *std::move(record),
       .delivery_context = *row.delivery_context,
       .refusal_count = uint32_t(columns.refusal_count),
       .predecessor_references = {stored.predecessor_references().begin(), stored.predecessor_references().end()},
-      .preview = load_preview(transaction, row),
+      .preview = delivery->needs_preview() ? load_preview(transaction, row) : "",
       // After a hold, which resets the count, a person may have deleted the report in the PACS.
-      .is_report_stored = stored.is_report_stored() && columns.refusal_count > 0,
+      .is_report_stored = delivery->is_report_stored() && columns.refusal_count > 0,
       .is_retry = columns.lane.value_or(0) % 2 == 1,
       .skips_query = stored.skips_query()};
 }
 
-std::optional<LeasedReport> lease_due_report(Transaction& transaction, const ReportFilter& filter) {
+std::optional<LeasedReport> lease_due_report(Transaction& transaction, const ReportFilter& filter,
+                                             bool& has_other_reports) {
   std::optional<LeasedReport> report;
   for (size_t count = 0; !report && count < kMaxPassedCount && transaction.get_state().undelivered_count() > 0;
        ++count) {
@@ -107,8 +113,10 @@ std::optional<LeasedReport> lease_due_report(Transaction& transaction, const Rep
       break;
     }
     // The query may have read the row before another transaction's commit.
-    if (row->report && row->report->lane && row->report->due_us <= transaction.get_clock_us()) {
-      report = lease_report(transaction, *row);
+    has_other_reports |= row->reports.size() > 1;
+    if (const auto entry = row->reports.find(filter.destination);
+        entry != row->reports.end() && entry->second.lane && entry->second.due_us <= transaction.get_clock_us()) {
+      report = lease_report(transaction, *row, filter.destination);
       save_row(transaction, *row);
     }
   }
@@ -123,7 +131,46 @@ Status check_release_order(Transaction& transaction, const RequestRow& row, cons
   return row.stored ? check_change_order(transaction, row.get_image(), row.stored->key_digest(), order) : Status();
 }
 
-void make_due(ReportColumns& report) { report.due_us = report.lease_token == 0 ? 0 : report.due_us; }
+void make_due(UndeliveredReports& reports) {
+  for (auto& [destination, report] : reports) {
+    report.due_us = report.lease_token == 0 ? 0 : report.due_us;
+  }
+}
+
+void record_start(const LeasedReport& report, std::string_view reference, RequestRow& row, wire::Delivery& delivery) {
+  row.stored.value().set_report_reference(std::string(reference));
+  delivery.clear_deferral_count();
+  delivery.clear_first_deferral_us();
+  delivery.set_start_token(report.lease->token);
+  delivery.set_is_report_stored(report.is_report_stored);
+}
+
+// Absent if `destination` is being sent the report of another request of the study.
+std::optional<std::vector<StudyRequest>> list_study_requests(Transaction& transaction, const RequestRow& own_row,
+                                                             const std::string& destination) {
+  const wire::ImageIdentifiers& image = own_row.get_image();
+  std::vector<std::string> ids =
+      list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid());
+  std::erase(ids, own_row.id);
+  std::vector<StudyRequest> requests;
+  for (const RequestRow& row : load_rows(transaction, ids)) {
+    const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, destination) : nullptr;
+    if (delivery == nullptr) {
+      continue;
+    }
+    if (const auto entry = row.reports.find(destination);
+        entry != row.reports.end() && entry->second.lease_token != 0 &&
+        entry->second.lease_token == delivery->start_token() && entry->second.due_us > transaction.get_clock_us()) {
+      return std::nullopt;
+    }
+    if (Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
+        record.is_ok() && !record->superseding_id && !row.stored->is_withdrawn() &&
+        !has_other_patient(image, row.get_image())) {
+      requests.push_back({*std::move(record), delivery->start_token() != 0});
+    }
+  }
+  return requests;
+}
 
 }  // namespace
 
@@ -134,9 +181,13 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
     std::unique_lock lock(mutex_);
     const uint64_t change_count = change_count_;
     lock.unlock();
+    bool has_other_reports = false;
     auto report = database_.run_concurrent({}, [&](Transaction& transaction) -> Result<std::optional<LeasedReport>> {
-      return lease_due_report(transaction, filter);
+      return lease_due_report(transaction, filter, has_other_reports);
     });
+    if (has_other_reports) {  // Another destination's claim skips a request while it is locked.
+      notify_waiters();
+    }
     const TimePoint now = std::chrono::steady_clock::now();
     if (!report.is_ok() || *report || now >= deadline) {
       return report;
@@ -150,28 +201,43 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
   }
 }
 
-Result<bool> ReportQueue::change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report) {
-  return database_.run_concurrent({}, [&](Transaction& transaction) -> Result<bool> {
+Result<bool> ReportQueue::change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report,
+                                               const std::vector<std::string>& lock_subjects) {
+  bool has_other_reports = false;
+  Result<bool> is_valid = database_.run_concurrent(lock_subjects, [&](Transaction& transaction) -> Result<bool> {
     std::optional<RequestRow> row = lock_row(transaction, report.lease->id);
-    if (!row || !row->report ||
-        !transaction.is_lease_valid(report.lease, row->report->lease_token, row->report->due_us)) {
+    if (!row || !row->reports.contains(report.destination)) {
       return false;
     }
-    if (!row->stored) {
+    has_other_reports = row->reports.size() > 1;
+    ReportColumns& columns = row->reports.at(report.destination);
+    if (!transaction.is_lease_valid(report.lease, columns.lease_token, columns.due_us)) {
+      return false;
+    }
+    wire::Delivery* delivery = row->stored ? find_delivery(*row->stored, report.destination) : nullptr;
+    if (delivery == nullptr) {
       return make_damage_error(row->id);
     }
-    change_report(transaction, *row, *row->stored, *row->report);
+    change_report(transaction, *row, *delivery, columns);
     save_row(transaction, *row);
     return true;
   });
+  if (has_other_reports) {  // See claim_report().
+    notify_waiters();
+  }
+  return is_valid;
 }
 
 Status ReportQueue::end_attempt(const LeasedReport& report, std::string_view outage,
                                 const LeasedReportChange& change_report) {
   // It rarely changes, so most attempts need no exclusive transaction.
-  if (database_.get_report_outage() != outage) {
+  if (database_.get_report_outage(report.destination) != outage) {
     TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
-      transaction.get_mutable_state().set_report_outage(std::string(outage));
+      auto& outages = *transaction.get_mutable_state().mutable_report_outages();
+      outages[report.destination] = outage;
+      if (outage.empty()) {
+        outages.erase(report.destination);
+      }
       return Status();
     }));
   }
@@ -180,48 +246,62 @@ Status ReportQueue::end_attempt(const LeasedReport& report, std::string_view out
 }
 
 Result<bool> ReportQueue::start_delivery(const LeasedReport& report, std::string_view reference) {
-  return change_leased_report(report, [&](Transaction&, RequestRow&, wire::SpooledRequest& stored, ReportColumns&) {
-    stored.clear_deferral_count();
-    stored.clear_first_deferral_us();
-    stored.set_report_reference(std::string(reference));
-    stored.set_is_report_stored(report.is_report_stored);
+  return change_leased_report(report, [&](Transaction&, RequestRow& row, wire::Delivery& delivery, ReportColumns&) {
+    record_start(report, reference, row, delivery);
   });
 }
 
+Result<std::optional<std::vector<StudyRequest>>> ReportQueue::start_study_delivery(const LeasedReport& report,
+                                                                                   std::string_view reference) {
+  std::optional<std::vector<StudyRequest>> requests;
+  const auto start_transmission = [&](Transaction& transaction, RequestRow& row, wire::Delivery& delivery,
+                                      ReportColumns& columns) {
+    requests = list_study_requests(transaction, row, report.destination);
+    if (requests) {
+      record_start(report, reference, row, delivery);
+    } else {
+      columns.lease_token = 0;
+      columns.due_us = transaction.get_clock_us() + to_microseconds(kStudyRetryDelay);
+    }
+  };
+  TWINFER_ASSIGN_OR_RETURN(const bool is_valid,
+                           change_leased_report(report, start_transmission, {report.destination + report.study_uid}));
+  return is_valid ? std::move(requests) : std::nullopt;
+}
+
 Status ReportQueue::mark_delivered(const LeasedReport& report) {
-  return end_attempt(report, "", [](Transaction& transaction, RequestRow& row, wire::SpooledRequest&, ReportColumns&) {
-    apply_report_event(transaction, row, ReportEvent::kDeliver);
+  return end_attempt(report, "", [&](Transaction& transaction, RequestRow& row, wire::Delivery&, ReportColumns&) {
+    end_delivery(transaction, row, report.destination, ReportState::kDelivered);
   });
 }
 
 Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view cause) {
-  return end_attempt(report, "",
-                     [&](Transaction& transaction, RequestRow&, wire::SpooledRequest&, ReportColumns& columns) {
-                       record_refusals(transaction, columns, columns.refusal_count + 1, cause);
-                     });
+  return end_attempt(report, "", [&](Transaction& transaction, RequestRow&, wire::Delivery&, ReportColumns& columns) {
+    record_refusals(transaction, columns, columns.refusal_count + 1, cause);
+  });
 }
 
 Status ReportQueue::defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay) {
   return end_attempt(
-      report, "", [&](Transaction& transaction, RequestRow&, wire::SpooledRequest& stored, ReportColumns& columns) {
+      report, "", [&](Transaction& transaction, RequestRow& row, wire::Delivery& delivery, ReportColumns& columns) {
         const uint64_t now_us = transaction.get_clock_us();
-        if (!report.is_retry || stored.deferral_count() == 0) {  // A hold or a move also ends a series.
-          stored.clear_deferral_count();
-          stored.set_first_deferral_us(now_us);
+        if (!report.is_retry || delivery.deferral_count() == 0) {  // A hold or a move also ends a series.
+          delivery.clear_deferral_count();
+          delivery.set_first_deferral_us(now_us);
         }
-        stored.set_deferral_count(stored.deferral_count() + 1);
-        const uint64_t alert_time_us = stored.first_deferral_us() + to_microseconds(alert_delay);
+        delivery.set_deferral_count(delivery.deferral_count() + 1);
+        const uint64_t alert_time_us = delivery.first_deferral_us() + to_microseconds(alert_delay);
         const bool is_overdue = now_us >= alert_time_us;
-        const uint64_t due_us = std::min(compute_retry_time_us(transaction, kMinDeferralDelay, stored.deferral_count()),
+        const uint64_t due_us = std::min(compute_retry_time_us(transaction, kMinDeferralDelay, delivery.deferral_count()),
                                          is_overdue ? kNeverUs : alert_time_us);
-        schedule_retry(columns, stored.skips_query() ? now_us : due_us,
+        schedule_retry(columns, row.stored.value().skips_query() ? now_us : due_us,
                        fmt::format("{}{}", is_overdue ? kOverduePrefix : "", cause));
       });
 }
 
 Status ReportQueue::release_report(const LeasedReport& report, Duration delay, std::string_view outage) {
-  return end_attempt(report, outage.empty() ? database_.get_report_outage() : std::string(outage),
-                     [&](Transaction& transaction, RequestRow&, wire::SpooledRequest&, ReportColumns& columns) {
+  return end_attempt(report, outage.empty() ? database_.get_report_outage(report.destination) : std::string(outage),
+                     [&](Transaction& transaction, RequestRow&, wire::Delivery&, ReportColumns& columns) {
                        columns.lease_token = 0;
                        columns.due_us = transaction.get_clock_us() + to_microseconds(delay);
                      });
@@ -232,16 +312,19 @@ Result<std::vector<ReportSummary>> ReportQueue::list_reports(uint32_t min_refusa
                                                              bool is_overdue_required) {
   return database_.run_read([&](Transaction& transaction) -> Result<std::vector<ReportSummary>> {
     std::vector<ReportSummary> summaries;
+    const std::string condition =
+        fmt::format("{} AND refusal_count >= ?3", is_overdue_required ? get_overdue_condition() : "lane IS NOT NULL");
     for (const SqlRow& row : transaction.query_rows(
-             fmt::format("SELECT request_id, lane, refusal_count, last_error, due_us, lease_token, {0} FROM reports "
-                         "WHERE request_id > ?2 AND {1} AND refusal_count >= ?3 ORDER BY request_id LIMIT ?4",
-                         get_overdue_condition(), is_overdue_required ? get_overdue_condition() : "lane IS NOT NULL"),
+             fmt::format("SELECT request_id, lane, refusal_count, last_error, due_us, lease_token, {0}, destination "
+                         "FROM reports WHERE {1} AND request_id IN (SELECT DISTINCT request_id FROM reports WHERE "
+                         "request_id > ?2 AND {1} ORDER BY request_id LIMIT ?4) ORDER BY request_id, destination",
+                         get_overdue_condition(), condition),
              {kOverduePrefix, after_id.value_or(RequestId()).bytes, min_refusal_count, max_count})) {
       const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes);
       const uint64_t now_us = transaction.get_clock_us();
       const uint64_t due_us = row[5].integer != 0 ? now_us : std::max(row[4].integer, now_us);
       if (id.is_ok()) {
-        summaries.push_back({*id, QueueKey{row[1].integer / 2}.get_priority(), uint32_t(row[2].integer), row[3].bytes,
+        summaries.push_back({*id, row[7].bytes, QueueKey{row[1].integer / 2}.get_priority(), uint32_t(row[2].integer), row[3].bytes,
                              row[6].integer != 0});
       }
       if (id.is_ok() && due_us - now_us <= to_microseconds(kMaxRetryDelay)) {
@@ -252,13 +335,22 @@ Result<std::vector<ReportSummary>> ReportQueue::list_reports(uint32_t min_refusa
   });
 }
 
-Result<size_t> ReportQueue::count_overdue_reports() {
-  return database_.run_read([&](Transaction& transaction) -> Result<size_t> {
+Result<std::map<std::string, Backlog>> ReportQueue::count_backlogs() {
+  return database_.run_read([&](Transaction& transaction) -> Result<std::map<std::string, Backlog>> {
+    std::map<std::string, Backlog> backlogs;
+    size_t overdue_count = 0;
     for (const SqlRow& row :
-         transaction.query_rows("SELECT count(*) FROM reports WHERE " + get_overdue_condition(), {kOverduePrefix})) {
-      overdue_count_ = row[0].integer;
+         transaction.query_rows("SELECT destination, count(lane) FROM reports GROUP BY destination")) {
+      backlogs[row[0].bytes].report_count = row[1].integer;
     }
-    return overdue_count_.load();
+    for (const SqlRow& row : transaction.query_rows(
+             fmt::format("SELECT destination, count(*) FROM reports WHERE {} GROUP BY destination",
+                         get_overdue_condition()),
+             {kOverduePrefix})) {
+      overdue_count += backlogs[row[0].bytes].overdue_count = row[1].integer;
+    }
+    overdue_count_ = overdue_count;
+    return backlogs;
   });
 }
 
@@ -273,10 +365,10 @@ Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
           .size();
     }
     std::optional<RequestRow> row = load_row(transaction, id->to_bytes());
-    if (!row || !row->report || !row->report->lane) {
+    if (!row || row->get_report_state() != ReportState::kQueued) {
       return make_unknown_report_error(*id);
     }
-    make_due(*row->report);
+    make_due(row->reports);
     save_row(transaction, *row);
     return 1;
   });
@@ -287,7 +379,7 @@ Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
 Status ReportQueue::drop_report(RequestId id) {
   const auto load_image = [&](Transaction& transaction) -> Result<wire::ImageIdentifiers> {
     const std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
-    return row && row->report ? Result(row->get_image()) : make_unknown_report_error(id);
+    return row && !row->reports.empty() ? Result(row->get_image()) : make_unknown_report_error(id);
   };
   Result<wire::ImageIdentifiers> image = database_.run_read(load_image);
   TWINFER_RETURN_IF_ERROR(image);
@@ -300,15 +392,37 @@ Status ReportQueue::drop_report(RequestId id) {
   return {};
 }
 
+// Other transactions run between the batches, so that leases are renewed.
+Result<size_t> ReportQueue::drop_destination(const std::string& destination) {
+  size_t dropped_count = 0;
+  std::vector<std::string> ids;
+  do {
+    TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
+      ids = transaction.query_ids("SELECT request_id FROM reports WHERE destination = ?1 LIMIT ?2",
+                                  {destination, kReleaseBatchSize});
+      for (RequestRow& row : load_rows(transaction, ids)) {
+        if (row.reports.contains(destination)) {
+          end_delivery(transaction, row, destination, ReportState::kDropped);
+          save_row(transaction, row);
+          ++dropped_count;
+        }
+      }
+      transaction.get_mutable_state().mutable_report_outages()->erase(destination);
+      return Status();
+    }));
+  } while (ids.size() == kReleaseBatchSize);
+  return dropped_count;
+}
+
 Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<RequestId> after_id, size_t max_count) {
   return database_.run_read([&](Transaction& transaction) -> Result<std::vector<HeldReport>> {
     std::vector<HeldReport> reports;
     for (const RequestRow& row : load_rows(
              transaction,
              list_report_ids(transaction, "hold_cause IS NOT NULL", after_id ? after_id->to_bytes() : "", max_count))) {
-      if (const Result<RequestId> id = RequestId::parse_bytes(row.id);
-          id.is_ok() && row.report && row.report->hold_cause) {
-        reports.push_back({*id, *row.report->hold_cause, row.delivery_context.value_or("")});
+      const std::optional<HoldCause> cause = row.get_hold_cause();
+      if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && cause) {
+        reports.push_back({*id, *cause, row.delivery_context.value_or("")});
       }
     }
     return reports;
@@ -319,13 +433,13 @@ Status ReportQueue::release_hold(RequestId id, const std::optional<Receipt>& rec
   Status status = database_.run_write([&](Transaction& transaction) -> Status {
     std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
     TWINFER_RETURN_IF_ERROR(row ? check_release_order(transaction, *row, receipt) : Status());
-    if (!row || !row->report || !(skips_query || row->report->hold_cause)) {
+    if (!row || row->reports.empty() || !(skips_query || row->get_hold_cause())) {
       return skips_query ? make_unknown_report_error(id)
                          : make_error(ErrorCode::kNotFound, "request {} has no held report", id.to_hex());
     }
     reconcile_rows(transaction, ReleaseEvent(), std::span(&*row, 1));
-    if (skips_query && row->stored && row->report) {
-      make_due(*row->report);
+    if (skips_query && row->stored) {
+      make_due(row->reports);
       row->stored->set_skips_query(true);
       save_row(transaction, *row);
     }
@@ -397,11 +511,16 @@ void repair_report_schedules(Transaction& transaction) {
   }
   const std::vector<std::string> ids = transaction.receive_ids(results);
   for (RequestRow& row : lock_rows(transaction, {ids.begin(), ids.end()})) {
-    if (row.report && row.report->lane) {
-      row.report->lane = get_lane(Priority::kLive, true);
-      schedule_retry(*row.report, 0, row.report->last_error);
-      save_row(transaction, row);
+    for (auto& [destination, report] : row.reports) {
+      // Another destination's report of the request may be leased or delayed.
+      if (report.lane && (*report.lane >= kLaneCount ||
+                          int64_t(report.due_us) < int64_t(get_min_due_us(transaction, *report.lane)) ||
+                          (report.due_us > max_due_us && report.refusal_count < ReportQueue::kMaxRefusalCount))) {
+        report.lane = get_lane(Priority::kLive, true);
+        schedule_retry(report, 0, report.last_error);
+      }
     }
+    save_row(transaction, row);
   }
 }
 

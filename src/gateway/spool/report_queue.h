@@ -1,5 +1,6 @@
-// The reports that await the PACS. Each has its own lease and its own retry delay, so any thread of any gateway can
-// deliver any of them. gateway/reconciliation/report_state.h has a report's states.
+// The reports that await a destination, such as the PACS or an HL7 receiver. A request has one for each of its
+// destinations. Each has its own lease and its own retry delay, so any thread of any gateway can deliver any of them.
+// gateway/reconciliation/report_state.h has a report's states.
 // A report whose image the PACS has not confirmed is deferred: it is retried without end, and counts no refusal.
 #pragma once
 
@@ -15,10 +16,13 @@ namespace twinfer::gateway {
 struct ReportFilter {
   Priority lowest_priority = Priority::kBackfill;
   bool includes_retries = true;  // Reports that the PACS has refused or not confirmed before.
+  std::string destination{kPacsDestination};
 };
 
 struct LeasedReport {
   Lease lease;
+  std::string destination;
+  std::string study_uid;
   RequestRecord record;
   std::string delivery_context;  // May hold patient identifiers: never log or display it.
   uint32_t refusal_count = 0;
@@ -38,11 +42,24 @@ struct HeldReport {
 
 struct ReportSummary {
   RequestId request_id;
+  std::string destination;
   Priority priority = Priority::kLive;
   uint32_t refusal_count = 0;
   std::string last_error;
   bool is_overdue = false;              // See defer_report().
   std::optional<Duration> retry_delay;  // Absent: only retry_reports() causes another attempt.
+};
+
+// The queued reports of one destination.
+struct Backlog {
+  size_t report_count = 0;
+  size_t overdue_count = 0;
+};
+
+// Another request of the same study and patient that is neither superseded nor withdrawn.
+struct StudyRequest {
+  RequestRecord record;
+  bool is_started = false;  // The PACS has confirmed its image for the same destination.
 };
 
 // Thread-safe. Every method blocks on the database.
@@ -63,9 +80,13 @@ class ReportQueue {
   // Call immediately before each transmission, and transmit only if the result is true. False means that the report
   // was withdrawn, or that the lease has ended. Stores `reference`, such as the report's UIDs, for its successor.
   Result<bool> start_delivery(const LeasedReport& report, std::string_view reference);
+  // The same for a message that depends on the rest of its study, and so must not overtake another. Absent in place of
+  // false, and also if the destination is being sent another report of the study. This one is then due again soon.
+  Result<std::optional<std::vector<StudyRequest>>> start_study_delivery(const LeasedReport& report,
+                                                                        std::string_view reference);
 
   // Each of these ends the lease, and does nothing if it has already ended.
-  // Erases the delivery context and the preview.
+  // The last report of a request erases the delivery context, and the last one with an overlay the preview.
   Status mark_delivered(const LeasedReport& report);
   // The PACS refused this report or did not answer it. `cause` holds no patient identifier.
   Status mark_refused(const LeasedReport& report, std::string_view cause);
@@ -76,18 +97,21 @@ class ReportQueue {
   // `outage` is the cause of such a failure.
   Status release_report(const LeasedReport& report, Duration delay = {}, std::string_view outage = {});
 
-  // The reports with at least `min_refusal_count` refusals whose request id is above `after_id`, by request id.
+  // The reports with at least `min_refusal_count` refusals of the first `max_count` requests above `after_id` that have
+  // one, by request id.
   Result<std::vector<ReportSummary>> list_reports(uint32_t min_refusal_count, std::optional<RequestId> after_id,
                                                   size_t max_count, bool is_overdue_required = false);
-  // Reads every report with a refusal or a deferral.
-  Result<size_t> count_overdue_reports();
-  // The last result of that method in this process. Does not block.
+  // By destination. Reads every queued report.
+  Result<std::map<std::string, Backlog>> count_backlogs();
+  // From the last result of that method in this process. Does not block.
   size_t get_overdue_count() const { return overdue_count_; }
   // Makes the report `id`, or else every report with a refusal or a deferral, due now. Returns their number. kNotFound
   // for an unknown `id`.
   Result<size_t> retry_reports(std::optional<RequestId> id);
   // Erases the report and its delivery context. The request's outcome stays. kNotFound for an unknown `id`.
   Status drop_report(RequestId id);
+  // Drops the undelivered reports of one destination, and returns their number. Leaves no tombstone.
+  Result<size_t> drop_destination(const std::string& destination);
 
   // The held reports whose request id is above `after_id`, by request id. list_reports() and retry_reports() omit them.
   Result<std::vector<HeldReport>> list_held_reports(std::optional<RequestId> after_id, size_t max_count);
@@ -103,11 +127,12 @@ class ReportQueue {
   void notify_waiters();
 
  private:
-  using LeasedReportChange = std::function<void(Transaction&, RequestRow&, wire::SpooledRequest&, ReportColumns&)>;
+  using LeasedReportChange = std::function<void(Transaction&, RequestRow&, wire::Delivery&, ReportColumns&)>;
 
   // Returns whether the lease was valid, and otherwise changes nothing.
-  Result<bool> change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report);
-  // Also stores `outage` as wire::SpoolState::report_outage.
+  Result<bool> change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report,
+ const std::vector<std::string>& lock_subjects = {});
+  // Also stores `outage` in wire::SpoolState::report_outages.
   Status end_attempt(const LeasedReport& report, std::string_view outage, const LeasedReportChange& change_report);
 
   SpoolDatabase& database_;

@@ -26,12 +26,26 @@ void set_logits(Transaction& transaction, const Logits& logits, wire::SpooledReq
   std::ranges::copy(logits, stored.mutable_logits_fixed_point()->begin());
 }
 
-void record_report_end(Transaction& transaction, RequestRow& row, ReportState state) {
+// The request's own fields are those of the last delivery to end. If only that one is dropped, the others still count.
+void record_report_end(Transaction& transaction, RequestRow& row, const std::string& destination, ReportState state) {
   wire::SpooledRequest& stored = row.stored.value();
+  const auto outcome = wire::ReportOutcome(int(state) - int(ReportState::kNotRequested));
+  const auto refusal_count = uint32_t(row.reports.at(destination).refusal_count);
+  if (wire::Delivery* delivery = find_delivery(stored, destination)) {
+    delivery->set_outcome(outcome);
+    delivery->set_end_time_us(transaction.get_state().database_time_us());
+    delivery->set_refusal_count(refusal_count);
+  }
+  if (row.reports.size() > 1) {
+    return;
+  }
+  const bool has_delivered_report =
+      std::ranges::count(stored.deliveries(), wire::REPORT_OUTCOME_DELIVERED, &wire::Delivery::outcome) > 0;
   stored.set_report_reference(find_report_reference(transaction, row));
-  stored.set_report_outcome(wire::ReportOutcome(int(state) - int(ReportState::kNotRequested)));
+  stored.set_report_outcome(state == ReportState::kDropped && has_delivered_report ? wire::REPORT_OUTCOME_DELIVERED
+                                                                                   : outcome);
   stored.set_report_end_time_us(transaction.get_state().database_time_us());
-  stored.set_report_refusal_count(uint32_t(row.report.value().refusal_count));
+  stored.set_report_refusal_count(refusal_count);
   stored.set_is_withdrawn(stored.is_withdrawn() || state == ReportState::kCancelled);  // A resend then gets a report.
 }
 
@@ -64,6 +78,12 @@ void supersede_request(Transaction& transaction, RequestRow& row, RequestContent
         successor.stored.add_predecessor_references(reference);
       }
     }
+    for (const wire::Delivery& delivery : successor.unselected_deliveries) {
+      if (find_delivery(*row.stored, delivery.destination()) != nullptr &&
+          find_delivery(successor.stored, delivery.destination()) == nullptr) {
+        *successor.stored.add_deliveries() = delivery;
+      }
+    }
     row.stored->set_superseding_id(successor.id);
   }
   apply_report_event(transaction, row, ReportEvent::kSupersede);
@@ -77,8 +97,10 @@ void raise_priority(Transaction& transaction, RequestRow& row, const wire::Spool
     row.pending->queue.priority = resend.priority();
     row.pending->deadline_us = transaction.get_clock_us() + resend.timeout_us();
   }
-  if (row.report && row.report->lane) {
-    row.report->lane = get_lane(Priority(resend.priority()), *row.report->lane % 2 == 1);
+  for (auto& [destination, report] : row.reports) {
+    if (report.lane) {
+      report.lane = get_lane(Priority(resend.priority()), *report.lane % 2 == 1);
+    }
   }
 }
 
@@ -91,7 +113,7 @@ void record_submission(Transaction& transaction, wire::SpooledRequest& stored, c
 // The PACS may still confirm the image, so only a tombstone stops the report in a backup that nothing recognises.
 // If this transaction fails, the tombstone holds the report until the sender repeats its message.
 void record_outdated_report(Transaction& transaction, RequestRow& row) {
-  if (row.report && row.stored) {
+  if (!row.reports.empty() && row.stored) {
     const uint64_t time_us =
         std::max(uint64_t(transaction.get_state().database_time_us()), row.stored->correction_time_us() + 1);
     row.stored->set_correction_time_us(time_us);
@@ -170,28 +192,39 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
 
 bool apply_report_event(Transaction& transaction, RequestRow& row, ReportEvent event, HoldCause hold_cause) {
   const std::optional<ReportState> state = find_next_state(row.get_report_state(), event);
-  if (!state || (state == ReportState::kHeld && row.report.value().hold_cause >= hold_cause)) {
+  if (!state || (state == ReportState::kHeld && row.get_hold_cause() >= hold_cause)) {
     return false;
   }
+  const auto set_columns = [&](const ReportColumns& columns) {
+    for (auto& [destination, report] : row.reports) {
+      report = columns;
+    }
+  };
   if (state == ReportState::kQueued) {
-    row.report = {.lane = get_lane(row.stored ? Priority(row.stored->priority()) : Priority::kLive, false),
-                  .due_us = transaction.get_clock_us()};
+    set_columns({.lane = get_lane(row.stored ? Priority(row.stored->priority()) : Priority::kLive, false),
+                 .due_us = transaction.get_clock_us()});
   } else if (state == ReportState::kHeld) {  // Also ends its lease.
-    row.report = {.hold_cause = hold_cause};
+    set_columns({.hold_cause = hold_cause});
   } else if (state == ReportState::kWaiting) {
-    row.report = ReportColumns();
+    set_columns({});
     if (row.stored) {
       row.stored->clear_has_similar_successor();
       row.stored->clear_skips_query();  // The administrator did not know the cause of this hold.
     }
     return row.pending || apply_report_event(transaction, row, ReportEvent::kEndRequest);
   } else {
-    if (row.stored) {
-      record_report_end(transaction, row, *state);
+    while (!row.reports.empty()) {
+      end_delivery(transaction, row, std::string(row.reports.begin()->first), *state);
     }
-    row.report.reset();
   }
   return true;
+}
+
+void end_delivery(Transaction& transaction, RequestRow& row, const std::string& destination, ReportState state) {
+  if (row.stored) {
+    record_report_end(transaction, row, destination, state);
+  }
+  row.reports.erase(destination);
 }
 
 bool end_request(Transaction& transaction, RequestRow& row, const Result<Logits>& outcome) {
@@ -239,7 +272,7 @@ void append_history(RequestRow& row, const wire::EvaluationHistory& addition) {
 }
 
 std::string find_report_reference(Transaction& transaction, const RequestRow& row) {
-  if (!row.stored || !row.stored->report_reference().empty() || !row.report || !row.delivery_context ||
+  if (!row.stored || !row.stored->report_reference().empty() || row.reports.empty() || !row.delivery_context ||
       row.event_number > transaction.get_state().uncertain_event_count()) {
     return row.stored ? row.stored->report_reference() : "";
   }
@@ -265,8 +298,8 @@ RelatedRecord convert_to_record(Transaction& transaction, const RequestRow& row)
           row.stored,
           version != nullptr ? version->manifest.name : "",
           row.get_report_state(),
-          row.report ? row.report->hold_cause : std::nullopt,
-          row.report ? !row.delivery_context : may_be_replaced};
+          row.get_hold_cause(),
+          row.reports.empty() ? may_be_replaced : !row.delivery_context};
 }
 
 Decision reconcile_rows(Transaction& transaction, const Event& event, std::span<RequestRow> rows,

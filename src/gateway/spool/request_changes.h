@@ -8,10 +8,13 @@ namespace twinfer::gateway {
 
 using Logits = std::vector<int64_t>;  // Empty for a result that is out of range.
 
-// The next three change only `row`. The caller saves it.
-// The only function that changes a report's state. Returns whether it has. `hold_cause` is for ReportEvent::kHold.
+// The next four change only `row`. The caller saves it.
+// Changes the state of every destination's undelivered report. Returns whether it has.
+// `hold_cause` is for ReportEvent::kHold.
 bool apply_report_event(Transaction& transaction, RequestRow& row, ReportEvent event,
                         HoldCause hold_cause = HoldCause::kPossibleCorrection);
+// Gives the undelivered report for `destination` the final `state`.
+void end_delivery(Transaction& transaction, RequestRow& row, const std::string& destination, ReportState state);
 // Removes the request from its queue. Returns whether `outcome` is stored, which it is unless the request has one.
 bool end_request(Transaction& transaction, RequestRow& row, const Result<Logits>& outcome);
 // Does nothing if the request has an outcome.

@@ -15,12 +15,52 @@ constexpr const char* kRowQuery =
     "SELECT requests.number, end_number IS NOT NULL, record, pending.request_id IS NOT NULL, priority, "
     "pending.version_id, sender, byte_count, deadline_us, pending.lease_token, pending.due_us, "
     "reports.request_id IS NOT NULL, lane IS NOT NULL, lane, hold_cause, reports.lease_token, reports.due_us, "
-    "refusal_count, last_error, context, (SELECT length(preview) FROM previews WHERE previews.request_id = ?1) "
+    "refusal_count, last_error, destination, context, "
+    "(SELECT length(preview) FROM previews WHERE previews.request_id = ?1) "
     "FROM (SELECT 1) AS one LEFT JOIN requests ON id = ?1 LEFT JOIN pending ON pending.request_id = ?1 "
     "LEFT JOIN reports ON reports.request_id = ?1";
 
-// Absent if no table has the request. `values` has the columns of kRowQuery.
-std::optional<RequestRow> convert_row(const SpoolKey& key, const std::string& id, const SqlRow& values) {
+// A record from before format 5 lists no delivery.
+void add_former_delivery(wire::SpooledRequest& stored) {
+  wire::Delivery& delivery = *stored.add_deliveries();
+  delivery.set_destination(std::string(kPacsDestination));
+  delivery.set_needs_preview(true);
+  delivery.set_outcome(stored.report_outcome());
+  delivery.set_end_time_us(stored.report_end_time_us());
+  delivery.set_refusal_count(stored.report_refusal_count());
+  delivery.set_start_token(stored.report_reference().empty() ? 0 : 1);
+  delivery.set_is_report_stored(stored.is_report_stored());
+}
+
+// `column` is the first one of the table `reports` in a row of kRowQuery.
+void convert_report(const SpoolKey& key, SqlRow::const_iterator column, RequestRow& row) {
+  const auto read_integer = [&] { return column++->integer; };
+  const auto read_bytes = [&]() -> const std::string& { return column++->bytes; };
+  if (read_integer() == 0) {
+    return;
+  }
+  const bool has_lane = read_integer() != 0;
+  const uint64_t lane = read_integer();
+  const uint64_t hold_cause = read_integer();
+  ReportColumns report = {has_lane ? std::optional(lane) : std::nullopt,
+                          hold_cause != 0 ? std::optional(HoldCause(hold_cause)) : std::nullopt,
+                          read_integer(),
+                          read_integer(),
+                          read_integer(),
+                          read_bytes()};
+  const std::string& destination = read_bytes();
+  const std::string& context = read_bytes();
+  row.reports[destination] = std::move(report);
+  row.context_bytes[destination] = std::ssize(context);
+  row.preview_bytes = int64_t(read_integer());
+  if (!row.delivery_context) {  // Every destination's row has the same one.
+    row.delivery_context = key.open_value("reports", row.id, context);
+  }
+}
+
+// Absent if no table has the request. `results` are those of kRowQuery, which has a row for each undelivered report.
+std::optional<RequestRow> convert_row(const SpoolKey& key, const std::string& id, const SqlRows& results) {
+  const SqlRow& values = results[0];
   auto column = values.begin();
   const auto read_integer = [&] { return column++->integer; };
   const auto read_bytes = [&]() -> const std::string& { return column++->bytes; };
@@ -36,37 +76,28 @@ std::optional<RequestRow> convert_row(const SpoolKey& key, const std::string& id
   const PendingColumns pending = {
       {read_integer(), read_bytes(), read_bytes()}, read_integer(), read_integer(), read_integer(), read_integer()};
   row.pending = is_pending ? std::optional(pending) : std::nullopt;
-  if (read_integer() != 0) {
-    const bool has_lane = read_integer() != 0;
-    const uint64_t lane = read_integer();
-    const uint64_t hold_cause = read_integer();
-    row.report = {has_lane ? std::optional(lane) : std::nullopt,
-                  hold_cause != 0 ? std::optional(HoldCause(hold_cause)) : std::nullopt,
-                  read_integer(),
-                  read_integer(),
-                  read_integer(),
-                  read_bytes()};
-    const std::string& context = read_bytes();
-    const uint64_t preview_bytes = read_integer();
-    row.delivery_context = key.open_value("reports", id, context);
-    row.has_preview = preview_bytes != 0;
-    row.report_bytes = int64_t(context.size() + preview_bytes);
+  for (const SqlRow& result : results) {
+    convert_report(key, result.begin() + (column - values.begin()), row);
+  }
+  if (row.stored && row.stored->deliveries().empty() &&
+      (!row.reports.empty() || row.stored->report_outcome() != wire::REPORT_OUTCOME_UNSPECIFIED)) {
+    add_former_delivery(*row.stored);
   }
   row.saved = row;
-  return row.event_number != 0 || !record.empty() || row.pending || row.report ? std::optional(std::move(row))
-                                                                               : std::nullopt;
+  const bool exists = row.event_number != 0 || !record.empty() || row.pending || !row.reports.empty();
+  return exists ? std::optional(std::move(row)) : std::nullopt;
 }
 
-// Adds the rows' share of the counters and of their queue, times `sign`.
-void count_values(Transaction& transaction, const RowValues& values, int64_t report_bytes, int64_t sign) {
-  const ReportColumns report = values.report.value_or(ReportColumns());
-  const int64_t work_bytes =
-      int64_t(values.pending ? values.pending->byte_count : 0) + (values.report ? report_bytes : 0);
-  transaction.add_counters({.used_bytes = sign * work_bytes,
-                            .work_bytes = sign * work_bytes,
-                            .undelivered_count = report.lane ? sign : 0,
-                            .refused_count = report.refusal_count >= kAlertRefusalCount ? sign : 0,
-                            .held_count = report.hold_cause ? sign : 0});
+// Adds the share of the counters that `row.saved` has, times `sign`.
+void count_saved_values(Transaction& transaction, const RequestRow& row, int64_t sign) {
+  int64_t work_bytes = int64_t(row.saved.pending ? row.saved.pending->byte_count : 0) + row.preview_bytes;
+  for (const auto& [destination, report] : row.saved.reports) {
+    work_bytes += row.context_bytes.at(destination);
+    transaction.add_counters({.undelivered_count = report.lane ? sign : 0,
+                              .refused_count = report.refusal_count >= kAlertRefusalCount ? sign : 0,
+                              .held_count = report.hold_cause ? sign : 0});
+  }
+  transaction.add_counters({.used_bytes = sign * work_bytes, .work_bytes = sign * work_bytes});
 }
 
 void save_pending_columns(Transaction& transaction, const RequestRow& row) {
@@ -87,19 +118,32 @@ void save_pending_columns(Transaction& transaction, const RequestRow& row) {
       {row.id, pending.queue.priority, pending.deadline_us, pending.lease_token, pending.due_us});
 }
 
+// The preview leaves with the last report that needs it, so the outage of another destination keeps no pixels.
 void save_report_columns(Transaction& transaction, RequestRow& row) {
-  if (!row.report) {
-    transaction.execute_statement("DELETE FROM reports WHERE request_id = ?1", {row.id});
-    transaction.execute_statement("DELETE FROM previews WHERE request_id = ?1", {row.id});
-    return;
+  bool needs_preview = false;
+  for (const auto& [destination, saved] : row.saved.reports) {
+    const auto position = row.reports.find(destination);
+    if (position == row.reports.end()) {
+      // An empty parameter is NULL, which a damaged column can be too.
+      transaction.execute_statement(
+          "DELETE FROM reports WHERE request_id = ?1 AND (destination = ?2 OR coalesce(length(destination), 0) = 0)",
+          {row.id, destination});
+      continue;
+    }
+    const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, destination) : nullptr;
+    needs_preview |= delivery == nullptr || delivery->needs_preview();
+    if (ReportColumns& report = position->second; report != saved) {
+      report.due_us = std::max(report.due_us, get_min_due_us(transaction, report.lane.value_or(kNoLane)));
+      transaction.execute_statement(
+          "UPDATE reports SET lane = NULLIF(?3, -1), hold_cause = NULLIF(?4, 0), lease_token = ?5, due_us = ?6, "
+          "refusal_count = ?7, last_error = ?8 WHERE request_id = ?1 AND destination = ?2",
+          {row.id, destination, report.lane.value_or(kNoLane), report.hold_cause ? uint64_t(*report.hold_cause) : 0,
+           report.lease_token, report.due_us, report.refusal_count, report.last_error});
+    }
   }
-  ReportColumns& report = *row.report;
-  report.due_us = std::max(report.due_us, get_min_due_us(transaction, report.lane.value_or(kNoLane)));
-  transaction.execute_statement(
-      "UPDATE reports SET lane = NULLIF(?2, -1), hold_cause = NULLIF(?3, 0), lease_token = ?4, due_us = ?5, "
-      "refusal_count = ?6, last_error = ?7 WHERE request_id = ?1",
-      {row.id, report.lane.value_or(kNoLane), report.hold_cause ? uint64_t(*report.hold_cause) : 0, report.lease_token,
-       report.due_us, report.refusal_count, report.last_error});
+  if (!needs_preview && std::exchange(row.preview_bytes, 0) != 0) {
+    transaction.execute_statement("DELETE FROM previews WHERE request_id = ?1", {row.id});
+  }
 }
 
 void save_record(Transaction& transaction, RequestRow& row) {
@@ -114,19 +158,25 @@ void save_record(Transaction& transaction, RequestRow& row) {
   update_recheck_marks(transaction, row.id, saved.recheck(), row.stored->recheck());
 }
 
-void insert_report(Transaction& transaction, const RequestContents& contents, RequestRow& row) {
+// `row.reports` has the destinations.
+void insert_reports(Transaction& transaction, const RequestContents& contents, RequestRow& row) {
   const bool is_queued = row.has_ended && !contents.hold_cause;
-  row.report = {is_queued ? std::optional(get_lane(Priority(contents.stored.priority()), false)) : std::nullopt,
-                contents.hold_cause};
   const std::string context = transaction.get_key().seal_value("reports", row.id, contents.delivery_context);
-  transaction.execute_statement("INSERT INTO reports VALUES (?1, NULLIF(?2, -1), 0, ?3, 0, NULL, ?4, NULLIF(?5, 0))",
-                                {row.id, row.report->lane.value_or(kNoLane), is_queued ? transaction.get_clock_us() : 0,
-                                 context, contents.hold_cause ? uint64_t(*contents.hold_cause) : 0});
-  row.report_bytes = std::ssize(context);
-  if (!contents.preview.empty()) {
+  bool needs_preview = false;
+  for (auto& [destination, report] : row.reports) {
+    report = {is_queued ? std::optional(get_lane(Priority(contents.stored.priority()), false)) : std::nullopt,
+              contents.hold_cause};
+    transaction.execute_statement(
+        "INSERT INTO reports VALUES (?1, NULLIF(?2, -1), 0, ?3, 0, NULL, ?4, NULLIF(?5, 0), ?6)",
+        {row.id, report.lane.value_or(kNoLane), is_queued ? transaction.get_clock_us() : 0, context,
+         contents.hold_cause ? uint64_t(*contents.hold_cause) : 0, destination});
+    row.context_bytes[destination] = std::ssize(context);
+    needs_preview |= find_delivery(row.stored.value(), destination)->needs_preview();
+  }
+  if (needs_preview && !contents.preview.empty()) {
     const std::string preview = transaction.get_key().seal_value("previews", row.id, contents.preview);
     transaction.execute_statement("INSERT INTO previews VALUES (?1, ?2)", {row.id, preview});
-    row.report_bytes += std::ssize(preview);
+    row.preview_bytes = std::ssize(preview);
   }
 }
 
@@ -161,9 +211,28 @@ uint64_t get_min_due_us(const Transaction& transaction, uint64_t lane) {
   return lane < uint64_t(times_us.size()) ? times_us[int(lane)] : 0;
 }
 
+const wire::Delivery* find_delivery(const wire::SpooledRequest& stored, std::string_view destination) {
+  const auto position = std::ranges::find(stored.deliveries(), destination, &wire::Delivery::destination);
+  return position == stored.deliveries().end() ? nullptr : &*position;
+}
+
+wire::Delivery* find_delivery(wire::SpooledRequest& stored, std::string_view destination) {
+  return const_cast<wire::Delivery*>(find_delivery(std::as_const(stored), destination));
+}
+
+std::optional<HoldCause> RequestRow::get_hold_cause() const {
+  std::optional<HoldCause> cause;
+  for (const auto& [destination, report] : reports) {
+    cause = std::max(cause, report.hold_cause);
+  }
+  return cause;
+}
+
 ReportState RequestRow::get_report_state() const {
-  if (report) {
-    return report->hold_cause ? ReportState::kHeld : report->lane ? ReportState::kQueued : ReportState::kWaiting;
+  if (!reports.empty()) {
+    return get_hold_cause()              ? ReportState::kHeld
+           : reports.begin()->second.lane ? ReportState::kQueued
+                                          : ReportState::kWaiting;
   }
   return ReportState(int(ReportState::kNotRequested) + (stored ? stored->report_outcome() : 0));
 }
@@ -182,7 +251,7 @@ std::vector<RequestRow> load_rows(Transaction& transaction, std::span<const std:
   }
   std::vector<RequestRow> rows;
   for (size_t index = 0; index < ids.size() && !results[index].empty(); ++index) {
-    if (std::optional<RequestRow> row = convert_row(transaction.get_key(), ids[index], results[index][0])) {
+    if (std::optional<RequestRow> row = convert_row(transaction.get_key(), ids[index], results[index])) {
       rows.push_back(*std::move(row));
     }
   }
@@ -210,10 +279,11 @@ std::optional<RequestRow> lock_row(Transaction& transaction, const std::string& 
 }
 
 void save_row(Transaction& transaction, RequestRow& row) {
+  count_saved_values(transaction, row, -1);
   if (row.pending != row.saved.pending) {
     save_pending_columns(transaction, row);
   }
-  if (row.report != row.saved.report) {
+  if (row.reports != row.saved.reports) {
     save_report_columns(transaction, row);
   }
   if (row.has_ended && !row.saved.has_ended) {
@@ -221,7 +291,7 @@ void save_row(Transaction& transaction, RequestRow& row) {
     transaction.execute_statement("UPDATE requests SET end_number = ?2 WHERE id = ?1",
                                   {row.id, transaction.allocate_event_number()});
   }
-  if (row.has_ended && !row.report && (!row.saved.has_ended || row.saved.report)) {
+  if (row.has_ended && row.reports.empty() && (!row.saved.has_ended || !row.saved.reports.empty())) {
     transaction.execute_statement("UPDATE requests SET retention_start_us = ?2 WHERE id = ?1",
                                   {row.id, get_retention_start_us(transaction)});
     if (row.stored) {
@@ -231,15 +301,14 @@ void save_row(Transaction& transaction, RequestRow& row) {
   if (row.stored) {
     save_record(transaction, row);
   }
-  count_values(transaction, row.saved, row.report_bytes, -1);
-  count_values(transaction, row, row.report_bytes, 1);
   row.saved = row;
+  count_saved_values(transaction, row, 1);
 }
 
 void delete_row(Transaction& transaction, RequestRow& row) {
   row.stored.reset();
   row.pending.reset();
-  row.report.reset();
+  row.reports.clear();
   row.has_ended = true;
   save_row(transaction, row);
   transaction.execute_statement("DELETE FROM requests WHERE id = ?1", {row.id});
@@ -251,10 +320,17 @@ void delete_row(Transaction& transaction, RequestRow& row) {
 void insert_request(Transaction& transaction, const RequestContents& contents, uint64_t acceptor_token) {
   const SpoolKey& key = transaction.get_key();
   RequestRow row = {.id = contents.id, .event_number = transaction.allocate_event_number()};
-  wire::SpooledRequest stored = contents.stored;
+  wire::SpooledRequest& stored = row.stored.emplace(contents.stored);
   row.has_ended = RequestState(stored.state()) != RequestState::kPending;
-  stored.set_retention_start_us(row.has_ended && contents.delivery_context.empty() ? get_retention_start_us(transaction)
-                                                                                   : 0);
+  if (!contents.delivery_context.empty() && stored.deliveries().empty()) {
+    add_former_delivery(stored);
+  }
+  for (const wire::Delivery& delivery : stored.deliveries()) {
+    if (!contents.delivery_context.empty() && delivery.outcome() == wire::REPORT_OUTCOME_UNSPECIFIED) {
+      row.reports.try_emplace(delivery.destination());
+    }
+  }
+  stored.set_retention_start_us(row.has_ended && row.reports.empty() ? get_retention_start_us(transaction) : 0);
   const auto compute_index_key = [&](const std::string& digest) {
     return stored.superseding_id().empty() ? key.compute_keyed_digest(digest) : "";
   };
@@ -272,13 +348,14 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
   if (!stored.has_origin()) {
     transaction.get_mutable_state().set_unindexed_event_count(row.event_number);
   }
-  if (!contents.delivery_context.empty()) {
-    insert_report(transaction, contents, row);
+  if (!row.reports.empty()) {
+    insert_reports(transaction, contents, row);
   }
   if (!row.has_ended) {
     insert_pending_rows(transaction, contents, acceptor_token, row);
   }
-  count_values(transaction, row, row.report_bytes, 1);
+  row.saved = {.pending = row.pending, .reports = row.reports};
+  count_saved_values(transaction, row, 1);
 }
 
 void insert_lost_request(Transaction& transaction, const std::string& id) {
@@ -312,7 +389,7 @@ std::vector<std::optional<std::string>> load_inputs(Transaction& transaction, st
 
 std::string load_preview(Transaction& transaction, const RequestRow& row) {
   for (const SqlRow& values :
-       row.has_preview ? transaction.query_rows("SELECT preview FROM previews WHERE request_id = ?1", {row.id})
+       row.preview_bytes != 0 ? transaction.query_rows("SELECT preview FROM previews WHERE request_id = ?1", {row.id})
                        : SqlRows()) {
     if (std::optional<std::string> preview = transaction.get_key().open_value("previews", row.id, values[0].bytes)) {
       return *std::move(preview);
@@ -325,7 +402,7 @@ std::string load_preview(Transaction& transaction, const RequestRow& row) {
 std::vector<std::string> list_report_ids(Transaction& transaction, std::string_view condition,
                                          const std::string& after_id, size_t max_count) {
   return transaction.query_ids(
-      fmt::format("SELECT request_id FROM reports WHERE request_id > ?1 AND {} ORDER BY request_id LIMIT ?2",
+      fmt::format("SELECT DISTINCT request_id FROM reports WHERE request_id > ?1 AND {} ORDER BY request_id LIMIT ?2",
                   condition),
       {std::max(after_id, std::string(1, '\0')), max_count});
 }

@@ -46,11 +46,14 @@ struct ReportColumns {
   bool operator==(const ReportColumns&) const = default;
 };
 
-// What an operation may change. It may remove `pending` and `report`, but not add them.
+// By destination. They wait for the outcome together and are held together. Once queued, each is scheduled by itself.
+using UndeliveredReports = std::map<std::string, ReportColumns>;
+
+// What an operation may change. It may remove `pending` and `reports`, but not add them.
 struct RowValues {
   std::optional<wire::SpooledRequest> stored;  // Absent if the record is damaged.
   std::optional<PendingColumns> pending;
-  std::optional<ReportColumns> report;  // While it is undelivered.
+  UndeliveredReports reports;
   bool has_ended = false;
 };
 
@@ -58,13 +61,15 @@ struct RequestRow : RowValues {
   std::string id;
   uint64_t event_number = 0;                    // Of its acceptance.
   std::optional<std::string> delivery_context;  // Absent without a report, or if it is damaged.
-  bool has_preview = false;
   // As last loaded or saved.
   RowValues saved;
   int64_t record_bytes = 0;  // 0 if damage has removed the row of the table `requests`.
-  int64_t report_bytes = 0;  // Of the delivery context and the preview.
+  std::map<std::string, int64_t> context_bytes;  // By destination, of the rows that are saved.
+  int64_t preview_bytes = 0;
 
+  // Undelivered until the last destination's report has ended.
   ReportState get_report_state() const;
+  std::optional<HoldCause> get_hold_cause() const;
   // Empty if the record is damaged.
   const wire::ImageIdentifiers& get_image() const;
 };
@@ -78,7 +83,13 @@ struct RequestContents {
   std::string delivery_context;                        // While its report is undelivered.
   std::string preview;                                 // Likewise, if the report has an overlay.
   std::optional<HoldCause> hold_cause;
+  // Of a submission. It gets those for which a request that it supersedes had a report.
+  std::vector<wire::Delivery> unselected_deliveries;
 };
+
+// Null if `destination` has no report of the request.
+const wire::Delivery* find_delivery(const wire::SpooledRequest& stored, std::string_view destination);
+wire::Delivery* find_delivery(wire::SpooledRequest& stored, std::string_view destination);
 
 // In the order of `ids`, without the unknown ones. One round trip.
 std::vector<RequestRow> load_rows(Transaction& transaction, std::span<const std::string> ids);

@@ -39,7 +39,7 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
                                  .stored = copy_without_result(transaction, row),
                                  .model_name = version != nullptr ? version->manifest.name : "",
                                  .is_leased = row.pending && row.pending->due_us > transaction.get_clock_us(),
-                                 .report = row.report,
+                                 .reports = row.reports,
                                  .event_number = row.event_number});
     }
   }
@@ -354,7 +354,8 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
                   : list_indexed_ids(transaction, selector.kind, value, ids.empty() ? "" : ids.back(), kBatchSize);
         add_matches(transaction, ids, selector.issuer, result);
         result.has_unindexed_requests = has_unindexed_requests(transaction);
-        result.report_outage = transaction.get_state().report_outage();
+        const auto& outages = transaction.get_state().report_outages();
+        result.report_outages = {outages.begin(), outages.end()};
         result.clock_us = transaction.get_clock_us();
         return Status();
       }));

@@ -20,7 +20,7 @@ struct FoundRequest {
   wire::SpooledRequest stored;  // Without its logits.
   std::string model_name;
   bool is_leased = false;
-  std::optional<ReportColumns> report;
+  UndeliveredReports reports;
   uint64_t event_number = 0;  // Of its acceptance.
   bool is_selected = false;   // The selector matches it. Any other request may be that of another patient.
   // Not selected itself, but withdrawn by the image of a matching exclusion, or superseded by such a request.
@@ -34,7 +34,7 @@ struct SearchResult {
   std::vector<FoundRequest> requests;
   std::map<std::string, wire::Exclusion> exclusions;  // By id.
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
-  std::string report_outage;
+  std::map<std::string, std::string> report_outages;  // By destination.
   uint64_t clock_us = 0;  // Of the search.
   // The ERASED_SELECTION of each searched form, which an erasure adds. Empty if a request id is selected.
   std::vector<wire::Tombstone> selection_tombstones;

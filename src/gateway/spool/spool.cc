@@ -68,7 +68,7 @@ void delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
       {uint64_t(limit_us), kMaxExpiredCountPerPurge});
   for (RequestRow& row : load_rows(transaction, ids)) {
     const bool is_unfinished =
-        row.report || (row.stored && RequestState(row.stored->state()) == RequestState::kPending);
+        !row.reports.empty() || (row.stored && RequestState(row.stored->state()) == RequestState::kPending);
     // Before format 4, a record had only the times of the database's clock.
     if (!is_unfinished && row.stored && row.stored->retention_start_us() == 0) {
       const int64_t age_us = transaction.get_state().database_time_us() -

@@ -265,9 +265,10 @@ Watermark SpoolDatabase::get_watermark() const {
   return watermark_;
 }
 
-std::string SpoolDatabase::get_report_outage() const {
+std::string SpoolDatabase::get_report_outage(const std::string& destination) const {
   const std::lock_guard lock(mutex_);
-  return report_outage_;
+  const auto position = report_outages_.find(destination);
+  return position == report_outages_.end() ? "" : position->second;
 }
 
 SpoolPosition SpoolDatabase::get_position() const {
@@ -361,7 +362,7 @@ void SpoolDatabase::record_position(const Transaction& transaction) {
   const bool is_same_spool = state.spool_id() == watermark_.spool_id;
   watermark_ = {state.spool_id(), std::max(state.event_count(), is_same_spool ? watermark_.event_count : 0)};
   committed_clock_us_ = std::max(state.clock_us(), transaction.is_exclusive() ? 0 : committed_clock_us_);
-  report_outage_ = state.report_outage();
+  report_outages_ = {state.report_outages().begin(), state.report_outages().end()};
 }
 
 Status SpoolDatabase::read_directly(const Body& body) {

@@ -68,7 +68,7 @@ class SpoolDatabase {
   Watermark get_watermark() const;
   // These two are as of the last transaction, and do not block.
   SpoolPosition get_position() const;
-  std::string get_report_outage() const;
+  std::string get_report_outage(const std::string& destination) const;
   const SpoolKey& get_key() const { return key_; }
   WallTime get_time() const { return WallTime(options_.clock()); }
   TombstoneStore& get_tombstones() { return *tombstones_; }
@@ -130,7 +130,7 @@ class SpoolDatabase {
   std::chrono::steady_clock::time_point disk_error_time_;
   std::optional<TimePoint> call_start_time_;  // Of monitor_call().
   uint64_t committed_clock_us_ = 0;
-  std::string report_outage_;
+  std::map<std::string, std::string> report_outages_;
   std::condition_variable connection_released_;
   std::vector<std::unique_ptr<Transaction>> idle_transactions_;
   size_t pooled_transaction_count_ = 0;  // In progress.

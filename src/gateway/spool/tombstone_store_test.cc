@@ -147,7 +147,7 @@ TEST_F(TombstoneStoreTest, RequestThatEndsBetweenSearchAndCancellationKeepsItsOu
   restore_spool_file(backup);
   end_pending_requests();
   EXPECT_EQ(spool_->read_request(id)->state, RequestState::kSucceeded);
-  EXPECT_FALSE(find_request(id).requests.at(0).report);
+  EXPECT_TRUE(find_request(id).requests.at(0).reports.empty());
 }
 
 TEST_F(TombstoneStoreTest, StartAppliesAStoredTombstoneToARowThatHasReturned) {
