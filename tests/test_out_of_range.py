@@ -166,7 +166,7 @@ def test_report_and_overlay_have_the_advice_and_a_resend_gets_no_other(gateway, 
     overlay, report = wait_for_instances(gateway, scan)
     assert_conformance(report, tmp_path)
     items = parse_report(encode_dataset(report))[1]
-    assert (items["scores"], report.SeriesDescription) == ({}, "Out of range: no scores")
+    assert (items["scores"], report.SeriesDescription) == ({}, "Model scores: chest")
     assert ADVICE in items["Comment"]
     assert ADVICE in overlay.ImageComments
     assert not re.search(r"\d\.\d{3}|positive|negative", overlay.ImageComments)

@@ -42,7 +42,7 @@ PUBLISH_ATTEMPT_COUNT = 3
 REPORT_POLL_INTERVAL_S = 0.5
 REPETITION_THREAD_COUNT = 16
 MAX_PACS_ASSOCIATION_COUNT = 256
-OUT_OF_RANGE_SERIES = "Out of range: no scores"
+OUT_OF_RANGE_COMMENT = "The image is outside the range"
 
 
 def read_findings(container: pydicom.Dataset) -> dict[str, bool]:
@@ -77,7 +77,7 @@ def read_report(contents: bytes) -> Json:
     dataset, items = parse_report(contents)
     body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
     body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
-    body |= {"findings": read_findings(dataset), "is_out_of_range": dataset.SeriesDescription == OUT_OF_RANGE_SERIES}
+    body |= {"findings": read_findings(dataset), "is_out_of_range": items.get("Comment", "").startswith(OUT_OF_RANGE_COMMENT)}
     if body["is_out_of_range"] and body["status"] == "failed":  # The report has no scores, but its request succeeded.
         body["status"] = "succeeded"
     body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}

@@ -200,8 +200,8 @@ groups:
         annotations: {summary: "The PACS does not confirm the images of {{ $value }} reports of {{ $labels.instance }}"}
       - alert: TwinferReportsUndelivered
         expr: >
-          twinfer_gateway_undelivered_result_count > 0
-          unless on (instance) rate(twinfer_gateway_dicom_report_attempts_total{outcome="delivered"}[1m]) > 0
+          twinfer_gateway_destination_report_count > 0
+          unless on (instance, destination) rate(twinfer_gateway_destination_attempts_total{outcome="delivered"}[1m]) > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The PACS takes no reports from {{ $labels.instance }}"}
+        annotations: {summary: "The destination {{ $labels.destination }} takes no reports from {{ $labels.instance }}"}

@@ -384,9 +384,9 @@ tests:
     input_series:
       - {series: 'twinfer_gateway_submissions_total{instance="a", interface="dicom", outcome="spool_full"}', values: '0+1x60'}
       - {series: 'twinfer_gateway_submissions_total{instance="b", interface="dicom", outcome="invalid"}', values: '0+1x60'}
-      - {series: 'twinfer_gateway_undelivered_result_count{instance="a"}', values: '3x60'}
-      - {series: 'twinfer_gateway_undelivered_result_count{instance="b"}', values: '3x60'}
-      - {series: 'twinfer_gateway_dicom_report_attempts_total{instance="b", outcome="delivered"}', values: '0+5x60'}
+      - {series: 'twinfer_gateway_destination_report_count{instance="a", destination="hl7"}', values: '3x60'}
+      - {series: 'twinfer_gateway_destination_report_count{instance="a", destination="pacs"}', values: '3x60'}
+      - {series: 'twinfer_gateway_destination_attempts_total{instance="a", destination="pacs", outcome="delivered"}', values: '0+5x60'}
     alert_rule_test:
       - alertname: TwinferGatewayRefusesScans
         eval_time: 6m
@@ -396,8 +396,8 @@ tests:
       - alertname: TwinferReportsUndelivered
         eval_time: 6m
         exp_alerts:
-          - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "The PACS takes no reports from a"}
+          - exp_labels: {instance: a, destination: hl7, severity: warning}
+            exp_annotations: {summary: "The destination hl7 takes no reports from a"}
 
   - name: a retirement halves a pool whose supply meets its demand
     interval: 5s

@@ -10,6 +10,7 @@
 #include "cli/node_file.h"
 #include "config/node_config.h"
 #include "config/pair_update.h"
+#include "gateway/delivery/connection_check.h"
 #include "gateway/deployment_checks.h"
 #include "node/node_http_client.h"
 
@@ -24,6 +25,7 @@ struct ConfigOptions {
   bool prints_json = false;
   bool allows_unknown_keys = false;
   bool is_offline = false;
+  bool connects = false;
 };
 
 Status report_cluster(nlohmann::ordered_json fields, const config::ClusterConfig& cluster,
@@ -52,18 +54,38 @@ const std::map<std::string, Result<config::NodeConfig> (*)(const std::filesystem
     {"dealer", load_node_file<config::load_dealer_config>},
     {"gateway", load_node_file<gateway::load_gateway_config>}};
 
+// Prints the fields if a peer fails, so that the others' outcomes are not lost.
+Status add_connection_fields(const gateway::DicomConfig& dicom, const ConfigOptions& options, nlohmann::ordered_json& fields) {
+  TWINFER_ASSIGN_OR_RETURN(const auto checks, gateway::check_connections(dicom));
+  std::vector<std::string> failed_tables;
+  for (const auto& [table_name, outcome] : checks) {
+    fields[table_name] = outcome.is_ok() ? *outcome : "failed: " + outcome.get_error().message;
+    failed_tables.insert(failed_tables.end(), outcome.is_ok() ? 0 : 1, table_name);
+  }
+  if (failed_tables.empty()) {
+    return {};
+  }
+  print_fields(fields, options.prints_json);
+  return make_error(ErrorCode::kUnavailable, "the connection test fails for {}", fmt::join(failed_tables, ", "));
+}
+
 Status run_check(const ConfigOptions& options) {
+  if (options.connects && options.kind != "gateway") {
+    return make_error(ErrorCode::kInvalidArgument, "--connect needs the kind gateway, got {}", options.kind);
+  }
   if (options.kind == "cluster") {
     TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(options.path));
     return report_cluster(nlohmann::ordered_json::object(), cluster, options);
   }
   TWINFER_ASSIGN_OR_RETURN(const auto node, kNodeFileLoaders.at(options.kind)(options.path));
+  nlohmann::ordered_json fields = {{"identity", node.identity.to_string()}};
   if (options.kind == "gateway") {
     TWINFER_ASSIGN_OR_RETURN(const auto gateway, gateway::load_gateway_config(options.path));
     TWINFER_RETURN_IF_ERROR(gateway::check_deployment(gateway));
+    TWINFER_RETURN_IF_ERROR(options.connects ? add_connection_fields(gateway.dicom, options, fields) : Status());
     TWINFER_RETURN_IF_ERROR(options.is_offline ? Status() : gateway::check_query_access(gateway.dicom));
   }
-  return report_cluster({{"identity", node.identity.to_string()}}, node.cluster, options);
+  return report_cluster(fields, node.cluster, options);
 }
 
 Status run_reload(const ConfigOptions& options) {
@@ -102,7 +124,8 @@ void add_config_command(CLI::App& parent) {
   check.add_flag("--json", options->prints_json, "Print one JSON object");
   check.add_flag("--allow-unknown-keys", options->allows_unknown_keys,
                  "Ignore unknown keys of the cluster file, as nodes and clients do");
-  check.add_flag("--offline", options->is_offline, "Do not test that a gateway's PACS answers queries");
+  CLI::Option* offline = check.add_flag("--offline", options->is_offline, "Do not test that a gateway's PACS answers queries");
+  check.add_flag("--connect", options->connects, "Also test each peer of a gateway, and print the SOP classes that it accepts")->excludes(offline);
   check.footer(example);
   set_action(check, [options] { return run_check(*options); });
 

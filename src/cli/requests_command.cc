@@ -98,8 +98,8 @@ void print_recheck(const Json& recheck) {
   if (!recheck.at("rejected_instance_uids").empty()) {
     fmt::print("  a rejection note lists its instances {}\n", join_uids("rejected_instance_uids"));
   }
-  if (recheck.at("alert") == "report_rejected") {
-    fmt::print("  alert (report_rejected): {}\n", get_text(recheck, "alert_detail"));
+  if (recheck.at("alert") == "report_rejected" || recheck.at("alert") == "copy_orphaned") {
+    fmt::print("  alert ({}): {}\n", get_text(recheck, "alert"), get_text(recheck, "alert_detail"));
   } else if (!recheck.at("alert").is_null()) {
     fmt::print("  misfiled ({}): {}; remove the instances {} in the PACS\n", get_text(recheck, "alert"),
                get_text(recheck, "alert_detail"), join_uids("misfiled_instance_uids"));
@@ -118,8 +118,9 @@ void print_request(const Json& request, const Operation& operation) {
     return;
   }
   const Json& report = request.at("report");
+  const Json destinations = request.value("destinations", Json::object());
   if (operation.changes_spool && report.value("may_be_in_pacs", false)) {
-    fmt::print("  its report was sent, so it may be in the PACS\n");
+    fmt::print("  its report was sent, so it may be in the PACS{}\n", destinations.empty() ? "" : " or another destination");
   }
   if (request.contains("recheck")) {
     print_recheck(request.at("recheck"));
@@ -132,9 +133,17 @@ void print_request(const Json& request, const Operation& operation) {
   }
   print_stages(request.at("stages_s"));
   print_attempts(request);
-  const size_t refusal_count = report.at("refusal_count");
-  fmt::print("  report {}: {}{}\n", get_text(report, "status"), get_text(report, "cause"),
-             refusal_count > 0 ? fmt::format(" (refusals: {})", refusal_count) : "");
+  const auto print_report = [](const std::string& title, const Json& state) {
+    const size_t refusal_count = state.at("refusal_count");
+    fmt::print("  {} {}: {}{}\n", title, get_text(state, "status"), get_text(state, "cause"),
+               refusal_count > 0 ? fmt::format(" (refusals: {})", refusal_count) : "");
+  };
+  if (destinations.empty()) {
+    print_report("report", report);
+  }
+  for (const auto& destination : destinations.items()) {
+    print_report("report for " + destination.key(), destination.value());
+  }
 }
 
 void print_matches(const Json& matches, const Operation& operation) {

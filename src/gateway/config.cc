@@ -6,7 +6,7 @@
 #include "base/worker_pool.h"
 #include "config/table_reader.h"
 #include "config/text_lines.h"
-#include "gateway/dicom/socket_layer.h"
+#include "gateway/delivery/pacs_client.h"
 #include "gateway/spool/tombstone_file.h"
 #include "storage/postgres_connection.h"
 #include "transport/http_listener.h"
@@ -145,8 +145,9 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
       std::min(get_available_core_count(), kMaxDefaultDecoderCount) + kReservedDecoderCount;
   table.read_integer("decoder_process_count", gateway.service.decoder_process_count, 1, 256);
 
-  gateway.dicom = read_dicom_config(table.read_table("dicom"), gateway.default_model);
+  gateway.dicom = read_dicom_config(table, gateway.default_model);
   gateway.service.site_filter = gateway.dicom.filter;
+  gateway.service.findings = gateway.dicom.findings;
   gateway.service.filtered_model_names = gateway.dicom.model_names;
   read_http_keys(table.read_table("http"), gateway);
   gateway.http.address = gateway.node.listen_address;
@@ -166,9 +167,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
 
 Status check_tls_files(const GatewayConfig& config) {
   TWINFER_RETURN_IF_ERROR(create_tls_layer(config.dicom.tls, NET_ACCEPTOR));
-  if (const auto& destination = config.dicom.report_destination) {
-    TWINFER_RETURN_IF_ERROR(create_tls_layer(destination->tls, NET_REQUESTOR, destination->address.host));
-  }
+  TWINFER_RETURN_IF_ERROR(create_tls_layers(config.dicom));
   TWINFER_RETURN_IF_ERROR(
       transport::load_https_context(config.http.tls_credentials, config.http.client_ca_certificate));
   return {};

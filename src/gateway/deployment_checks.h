@@ -26,7 +26,5 @@ Status check_dicom_keys(const DicomConfig& dicom);
 // Also fails for an expired certificate. A starting gateway logs the error and continues, so that its other interfaces
 // still work.
 Status check_deployment(const GatewayConfig& config);
-// Fails if reports are configured, and the PACS does not answer the queries without which none leaves.
-Status check_query_access(const DicomConfig& dicom);
 
 }  // namespace twinfer::gateway

@@ -16,8 +16,18 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 
 IntakeOptions create_intake_options(const DicomConfig& dicom) {
-  const auto& destination = dicom.report_destination;
-  return {dicom.model_names, destination ? std::optional(destination->overlay_policy) : std::nullopt};
+  const auto list_routes = [&dicom](const std::string& model_name, const Caller& caller) {
+    std::vector<DeliveryRoute> routes;
+    for (const Destination& destination : dicom.destinations) {
+      const auto& titles = destination.calling_ae_titles;
+      if (!destination.model_names || destination.model_names->contains(model_name)) {
+        routes.push_back({destination.name, destination.overlay_policy,
+                          !titles || (caller.protocol == "dicom" && titles->contains(caller.name))});
+      }
+    }
+    return routes;
+  };
+  return {dicom.model_names, list_routes};
 }
 
 }  // namespace
@@ -75,7 +85,7 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
-      dicom_intake_(create_intake_options(config.dicom), service_, metrics),
+      dicom_intake_(create_intake_options(config_.dicom), service_, metrics),
       delivery_service_(config_.dicom, *spool_, service_.get_access_log(), metrics),
       http_server_(
           config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log(),

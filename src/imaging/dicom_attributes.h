@@ -54,6 +54,23 @@ struct DicomAttributes {
   std::string patient_identity_removed;
   // The instances that a document refers to, separated by backslashes. kAllInstances if they are too many.
   std::string evidence_uids;
+  // The rest is empty where the file has a value that is too long, or one in a sequence that is not ASCII.
+  std::string series_number;
+  std::string instance_number;
+  std::string station_name;
+  std::string device_model_name;
+  // Of Issuer of Patient ID Qualifiers Sequence.
+  std::string patient_issuer_uid;
+  std::string patient_issuer_uid_type;
+  // Of Issuer of Accession Number Sequence.
+  std::string accession_issuer_name;
+  std::string accession_issuer_uid;
+  std::string accession_issuer_uid_type;
+  // Of the first item of Request Attributes Sequence, or else of the top level.
+  std::string requested_procedure_id;
+  std::string requested_procedure_description;
+  std::string placer_order_number;
+  std::string filler_order_number;
 
   bool operator==(const DicomAttributes&) const = default;
 };

@@ -49,6 +49,7 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
   identifiers.set_series_instance_uid(normalize_identifier(text.series_instance_uid));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
+  identifiers.set_sop_class_uid(normalize_identifier(text.sop_class_uid));
   identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
   identifiers.set_name_tag(compute_attribute_tag(text.patient_name));
   identifiers.set_birth_date_tag(compute_attribute_tag(text.patient_birth_date));
@@ -60,6 +61,15 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
         std::string(model::view_as_text(model::compute_digest({model::view_as_bytes(patient)}))));
   }
   return identifiers;
+}
+
+// A correction may keep the study's UID, and no series may span two patients.
+std::string compute_series_key(const wire::ImageIdentifiers& image, const std::string& model_name) {
+  constexpr size_t kKeyBytes = 16;
+  const std::string identity = fmt::format("{}\\{}\\{}\\{}\\{}", model_name, image.study_instance_uid(),
+                                           image.patient_id(), image.issuer_of_patient_id(), image.patient_digest());
+  const model::Digest digest = model::compute_digest({model::view_as_bytes(identity)});
+  return std::string(model::view_as_text(digest).substr(0, kKeyBytes));
 }
 
 }  // namespace twinfer::gateway

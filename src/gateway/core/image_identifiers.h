@@ -20,4 +20,7 @@ std::set<std::string> list_stored_forms(const std::string& value);
 
 wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& attributes);
 
+// See RequestRecord::series_key.
+std::string compute_series_key(const wire::ImageIdentifiers& image, const std::string& model_name);
+
 }  // namespace twinfer::gateway

@@ -10,6 +10,7 @@
 
 #include "base/event_loop.h"
 #include "base/ids.h"
+#include "model/contract.h"
 #include "model/version.h"
 
 namespace twinfer::gateway {
@@ -38,13 +39,18 @@ inline const char* get_name(RequestState state) {
 // Which reports come with an overlay. kWithFindings: those of a model with thresholds or heat maps.
 enum class OverlayPolicy : uint8_t { kNever, kWithFindings, kAlways };
 
+inline bool needs_overlay(OverlayPolicy policy, const model::Manifest& manifest) {
+  const bool has_findings = model::has_thresholds(manifest) || model::has_heat_maps(manifest);
+  return policy == OverlayPolicy::kAlways || (policy == OverlayPolicy::kWithFindings && has_findings);
+}
+
 // The name of [dicom.reports] among the destinations. Stored in the spool.
 inline constexpr std::string_view kPacsDestination = "pacs";
 
 // A destination that takes the results of a request's model.
 struct DeliveryRoute {
   std::string destination{kPacsDestination};
-  bool needs_preview = true;
+  OverlayPolicy overlay_policy = OverlayPolicy::kAlways;
   // Otherwise it does not take this sender's images, and gets only the correction of a request that it was selected for.
   bool is_selected = true;
 };
@@ -62,6 +68,8 @@ struct RequestRecord {
   std::vector<RequestId> superseded_ids;
   std::optional<RequestId> superseding_id;
   std::string input_checksum;  // See compute_input_checksum(). Empty in a record of spool format 1 or 2.
+  // Equal for the requests of one patient, study and model, whose results share a series. Empty before spool format 5.
+  std::string series_key;
 
   RequestState state = RequestState::kPending;
   WallTime end_time;

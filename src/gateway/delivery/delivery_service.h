@@ -1,14 +1,18 @@
-// The threads that send reports to the PACS, and recheck them there.
+// The threads that send reports to each destination, and recheck them in the PACS.
 #pragma once
 
 #include <prometheus/gauge.h>
 
+#include <thread>
+
 #include "gateway/core/access_log.h"
+#include "gateway/delivery/preview_cache.h"
 #include "gateway/dicom/config.h"
 #include "gateway/spool/spool.h"
 
 namespace twinfer::gateway {
 
+struct DeliveryContext;
 class ReportRechecker;
 class ReportSender;
 
@@ -24,15 +28,21 @@ class DeliveryService {
   std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id);
   // See RecheckSchedule::read_max_recheck_age(). Absent without a PACS. Thread-safe.
   Result<std::optional<Duration>> read_max_recheck_age();
+  bool has_destination(const std::string& name) const;
 
  private:
+  void monitor_backlogs(const std::stop_token& stop_token);
+
   const DicomConfig& config_;
   const AccessLog& access_log_;
   Spool& spool_;
   prometheus::Registry& metrics_;
   prometheus::Gauge& recheck_lag_seconds_;
+  PreviewCache previews_;
   std::unique_ptr<ReportRechecker> rechecker_;
-  std::unique_ptr<ReportSender> report_sender_;
+  std::unique_ptr<DeliveryContext> context_;
+  std::vector<std::unique_ptr<ReportSender>> senders_;
+  std::jthread monitor_thread_;
 };
 
 }  // namespace twinfer::gateway

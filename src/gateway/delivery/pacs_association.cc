@@ -5,6 +5,7 @@
 #include <dcmtk/dcmdata/dcistrmb.h>
 #include <dcmtk/dcmdata/dcostrmb.h>
 #include <dcmtk/ofstd/ofsockad.h>
+#include <fmt/ranges.h>
 
 namespace twinfer::gateway {
 namespace {
@@ -30,33 +31,55 @@ OFCondition set_numeric_addresses(T_ASC_Parameters* parameters, const config::Ad
   return ASC_setPresentationAddresses(parameters, "localhost", fmt::format("{}:{}", host.data(), peer.port).c_str());
 }
 
+// PS3.8 section 9.3.4.
+std::string describe_rejection(T_ASC_Parameters* parameters) {
+  T_ASC_RejectParameters rejection{};
+  ASC_getRejectParameters(parameters, &rejection);
+  static const std::map<T_ASC_RejectParametersReason, const char*> kReasons = {
+      {ASC_REASON_SU_APPCONTEXTNAMENOTSUPPORTED, "it does not support the application context"},
+      {ASC_REASON_SU_CALLINGAETITLENOTRECOGNIZED, "it does not recognise the calling AE title"},
+      {ASC_REASON_SU_CALLEDAETITLENOTRECOGNIZED, "it does not recognise the called AE title"},
+      {ASC_REASON_SP_ACSE_PROTOCOLVERSIONNOTSUPPORTED, "it does not support the protocol version"},
+      {ASC_REASON_SP_PRES_TEMPORARYCONGESTION, "it is congested"},
+      {ASC_REASON_SP_PRES_LOCALLIMITEXCEEDED, "a local limit is exceeded"}};
+  const auto reason = kReasons.find(rejection.reason);
+  return fmt::format("Association Rejected {}: {}",
+                     rejection.result == ASC_RESULT_REJECTEDPERMANENT ? "permanently" : "for now",
+                     reason == kReasons.end() ? "it gives no reason" : reason->second);
+}
+
 }  // namespace
 
-PacsAssociation::PacsAssociation(std::string calling_ae_title, const DicomPeer& peer,
-                                 std::vector<const char*> sop_class_uids,
+const char* get_class_name(const char* sop_class_uid) {
+  return sop_class_uid == std::string_view(UID_FINDStudyRootQueryRetrieveInformationModel)
+             ? "Study Root C-FIND"
+             : dcmFindNameOfUID(sop_class_uid, sop_class_uid);
+}
+
+PacsAssociation::PacsAssociation(std::string calling_ae_title, const Peer& peer, ProposedClasses classes,
                                  std::shared_ptr<DcmTLSTransportLayer> tls_layer)
     : calling_ae_title_(std::move(calling_ae_title)),
       peer_(peer),
-      sop_class_uids_(std::move(sop_class_uids)),
+      classes_(std::move(classes)),
       layer_(std::move(tls_layer)) {}
 
 PacsAssociation::~PacsAssociation() { abort_association(); }
 
 Status PacsAssociation::open_association() {
-  OFCondition condition = request_association();
+  const std::vector<const char*>& required_uids = classes_.required_uids;
+  const OFCondition condition = request_association();
+  std::string cause = condition.text();
   if (condition.bad()) {
+    cause = condition == DUL_ASSOCIATIONREJECTED && is_open() ? describe_rejection(association_->params) : cause;
     free_association();
-  } else if (!accepts_class(sop_class_uids_.front())) {
-    condition = NET_EC_NoAcceptablePresentationContexts;
+  } else if (!required_uids.empty() &&
+             std::ranges::none_of(required_uids, std::bind_front(&PacsAssociation::accepts_class, this))) {
+    std::vector<const char*> names;
+    std::ranges::transform(required_uids, std::back_inserter(names), get_class_name);
+    cause = fmt::format("it does not accept {}", fmt::join(names, " or "));
     abort_association();
   }
-  if (condition.bad()) {
-    return make_error(
-        ErrorCode::kUnavailable, "no association for {} with {} at {}: {}",
-        sop_class_uids_.front() == std::string_view(UID_EnhancedSRStorage) ? "Enhanced SR" : "Study Root C-FIND",
-        peer_.ae_title, peer_.address.to_string(), condition.text());
-  }
-  return {};
+  return is_open() ? Status() : make_error(ErrorCode::kUnavailable, "no association with {}: {}", peer_.to_string(), cause);
 }
 
 OFCondition PacsAssociation::request_association() {
@@ -71,8 +94,10 @@ OFCondition PacsAssociation::request_association() {
   ASC_setTransportLayerType(parameters, /*useSecureLayer=*/OFTrue);
   ASC_setAPTitles(parameters, calling_ae_title_.c_str(), peer_.ae_title.c_str(), nullptr);
   std::array syntaxes = {UID_LittleEndianExplicitTransferSyntax, UID_LittleEndianImplicitTransferSyntax};
-  for (size_t index = 0; index < sop_class_uids_.size(); ++index) {
-    ASC_addPresentationContext(parameters, T_ASC_PresentationContextID(2 * index + 1), sop_class_uids_[index],
+  std::vector<const char*> uids = classes_.required_uids;
+  uids.insert(uids.end(), classes_.optional_uids.begin(), classes_.optional_uids.end());
+  for (size_t index = 0; index < uids.size(); ++index) {
+    ASC_addPresentationContext(parameters, T_ASC_PresentationContextID(2 * index + 1), uids[index],
                                syntaxes.data(), syntaxes.size());
   }
   condition = set_numeric_addresses(parameters, peer_.address);
@@ -125,6 +150,21 @@ Result<QueryMatches> PacsAssociation::find_matches(DcmDataset& query, std::chron
     return make_error(ErrorCode::kUnavailable, "the PACS answered a C-FIND with status {:04X}", status);
   }
   return matches;
+}
+
+Status PacsAssociation::send_echo(std::chrono::seconds timeout) {
+  const std::jthread timer = layer_.start_timer(timeout);
+  DIC_US status = 0;
+  DcmDataset* detail = nullptr;
+  const OFCondition condition =
+      DIMSE_echoUser(association_, association_->nextMsgID++, DIMSE_BLOCKING, 0, &status, &detail);
+  const std::unique_ptr<DcmDataset> detail_owner(detail);
+  if (condition.bad() || status != STATUS_Success) {
+    abort_association();
+    return make_error(ErrorCode::kUnavailable, "C-ECHO failed: {}",
+                      condition.bad() ? condition.text() : fmt::format("status {:04X}", status));
+  }
+  return {};
 }
 
 Result<Uint16> PacsAssociation::exchange_messages(T_DIMSE_Message& request, Uint16 message_id,

@@ -10,14 +10,22 @@ namespace twinfer::gateway {
 
 using QueryMatches = std::vector<std::unique_ptr<DcmDataset>>;
 
+const char* get_class_name(const char* sop_class_uid);
+
+// SOP classes.
+struct ProposedClasses {
+  std::vector<const char*> required_uids;  // If there are any, the peer must accept one.
+  std::vector<const char*> optional_uids;
+};
+
 // Used by one thread, except for cancel_transfers(). It can be opened again after it has closed.
 class PacsAssociation {
  public:
   static constexpr size_t kMaxMatchCount = 1024;
   static constexpr size_t kMaxMatchBytes = 16384;
 
-  // Proposes `sop_class_uids`, of which the peer must accept the first. `peer` outlives this object.
-  PacsAssociation(std::string calling_ae_title, const DicomPeer& peer, std::vector<const char*> sop_class_uids,
+  // `peer` outlives this object.
+  PacsAssociation(std::string calling_ae_title, const Peer& peer, ProposedClasses classes,
                   std::shared_ptr<DcmTLSTransportLayer> tls_layer);
   ~PacsAssociation();
 
@@ -31,6 +39,8 @@ class PacsAssociation {
   // A Study Root C-FIND. Fails unless its final status is Success. Closes the association if that takes more than
   // `timeout`, or if the matches exceed kMaxMatchCount or kMaxMatchBytes.
   Result<QueryMatches> find_matches(DcmDataset& query, std::chrono::seconds timeout);
+  // Requires the class Verification. Closes the association after a failure.
+  Status send_echo(std::chrono::seconds timeout);
   void release_association();
   // Makes the current transfer and all later ones fail.
   void cancel_transfers() {
@@ -54,8 +64,8 @@ class PacsAssociation {
   void free_association();
 
   const std::string calling_ae_title_;
-  const DicomPeer& peer_;
-  const std::vector<const char*> sop_class_uids_;
+  const Peer& peer_;
+  const ProposedClasses classes_;
   SocketLayer layer_;
   T_ASC_Network* network_ = nullptr;
   T_ASC_Association* association_ = nullptr;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <dcmtk/dcmdata/dcuid.h>
+#include <fmt/ranges.h>
 
 #include "gateway/core/image_identifiers.h"
 #include "gateway/delivery/pacs_query.h"
@@ -18,7 +19,7 @@ constexpr std::chrono::seconds kRecheckResponseTimeout{10};
 // Absent unless a release before 0.2.1 has made the report. Its UIDs then do not follow from the request id.
 std::optional<ResultInstance> find_former_report(const RecheckedRequest& request) {
   const std::vector<std::string> uids = absl::StrSplit(request.stored.report_reference(), '\\');
-  if (uids.size() != 3 || uids[2] == derive_report_instance(request.id.to_hex()).sop_instance_uid) {
+  if (uids.size() != 3 || uids[2] == derive_report_instance(request.id.to_hex(), "").sop_instance_uid) {
     return std::nullopt;
   }
   return ResultInstance{UID_EnhancedSRStorage, uids[1], uids[2]};
@@ -29,9 +30,22 @@ Result<std::vector<ResultInstance>> list_stored_instances(PacsClient& client, co
   const std::optional<ResultInstance> former_report = find_former_report(request);
   const std::string identity = request.id.to_hex();
   const std::string& study_uid = request.stored.origin().identifiers().study_instance_uid();
+  std::vector<ResultInstance> candidates = {former_report.value_or(derive_report_instance(identity, identity)),
+                                            derive_overlay_instance(identity, identity)};
+  if (const std::string& series_key = request.stored.series_key(); !series_key.empty()) {
+    candidates.insert(candidates.end(),
+                      {derive_report_instance(identity, series_key), derive_overlay_instance(identity, series_key)});
+  }
+  for (const wire::Delivery& delivery : request.stored.deliveries()) {
+    for (const std::string& reference : delivery.summary_references()) {
+      if (const std::vector<std::string> uids = absl::StrSplit(reference, '\\');
+          std::ranges::count(candidates, uids.at(2), &ResultInstance::sop_instance_uid) == 0) {
+        candidates.push_back({UID_EnhancedSRStorage, uids[1], uids[2]});
+      }
+    }
+  }
   std::vector<ResultInstance> instances;
-  for (const ResultInstance& instance :
-       {former_report.value_or(derive_report_instance(identity)), derive_overlay_instance(identity)}) {
+  for (const ResultInstance& instance : candidates) {
     TWINFER_ASSIGN_OR_RETURN(const bool is_stored,
                              has_instance(client, {study_uid, instance.series_instance_uid, instance.sop_instance_uid},
                                           kRecheckResponseTimeout));
@@ -105,7 +119,13 @@ Status open_note_association(PacsClient& client) {
 
 Status store_rejection_note(PacsClient& client, const imaging::DicomAttributes& study,
                             std::span<const ResultInstance> instances) {
-  TWINFER_ASSIGN_OR_RETURN(const auto note, build_rejection_note(study, instances, get_wall_time()));
+  std::vector<ResultInstance> references(instances.begin(), instances.end());
+  for (ResultInstance& reference : references) {
+    if (const char* uid = client.find_report_class(); uid != nullptr && reference.sop_class_uid == UID_EnhancedSRStorage) {
+      reference.sop_class_uid = uid;
+    }
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto note, build_rejection_note(study, references, get_wall_time()));
   return client.store_instance(*note, kRecheckResponseTimeout);
 }
 
@@ -153,9 +173,7 @@ Result<RecheckState> retract_instances(PacsClient& client, const RecheckedReques
                                                          remaining.get_error().message);
 }
 
-}  // namespace
-
-Result<RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& request,
+Result<RecheckState> recheck_source_pacs(PacsClient& client, const RecheckedRequest& request,
                                     const std::function<Status(const RecheckState&)>& prepare_note) {
   wire::ImageIdentifiers image = request.stored.origin().identifiers();
   TWINFER_ASSIGN_OR_RETURN(ImageVerdict verdict, query_image(client, image));
@@ -193,6 +211,30 @@ Result<RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& 
                      "the PACS returns the instances, but not their study");
   }
   return retract_instances(client, request, state, *verdict.studies[0], instances, prepare_note);
+}
+
+}  // namespace
+
+// The other destinations answer no query, and a RIS may have merged the two patients itself, so a person decides.
+Result<RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& request,
+                                    const std::function<Status(const RecheckState&)>& prepare_note) {
+  TWINFER_ASSIGN_OR_RETURN(RecheckState state, recheck_source_pacs(client, request, prepare_note));
+  std::vector<std::string> destinations;
+  for (const wire::Delivery& delivery : request.stored.deliveries()) {
+    const std::string& name = delivery.destination();
+    if (delivery.start_token() != 0 && name.substr(0, name.find('/')) != kPacsDestination) {
+      destinations.push_back(name);
+    }
+  }
+  if (state.is_orphaned() && state.alert() == RecheckState::ALERT_NONE && !destinations.empty() &&
+      !request.stored.is_copy_alert_acknowledged()) {
+    state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
+    state.set_alert_detail(
+        fmt::format("the PACS no longer has the image under its patient, and its result was sent to {}; correct it "
+                    "there, and then acknowledge this alert",
+                    fmt::join(destinations, ", ")));
+  }
+  return state;
 }
 
 Result<std::vector<std::string>> query_patient_studies(PacsClient& client, const std::string& patient_id) {

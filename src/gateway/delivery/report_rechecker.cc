@@ -30,13 +30,13 @@ const char* get_recheck_outcome_name(const wire::RecheckState& state) {
 
 }  // namespace
 
-ReportRechecker::ReportRechecker(const DicomConfig& config, PacsTlsLayers tls_layers, Spool& spool,
+ReportRechecker::ReportRechecker(const DicomConfig& config, TlsLayers tls_layers, Spool& spool,
                                  const AccessLog& access_log, prometheus::Registry& metrics,
                                  prometheus::Gauge& lag_seconds)
     : config_(config),
       tls_layers_(std::move(tls_layers)),
       database_(spool.get_database()),
-      schedule_(database_, spool.get_options().gateway_name, config.report_destination->recheck_interval),
+      schedule_(database_, spool.get_options().gateway_name, config.source_pacs.value().recheck_interval),
       access_log_(access_log),
       lag_seconds_(lag_seconds),
       outcomes_(metrics, "twinfer_gateway_dicom_rechecks_total", "Rechecks of an image and its report in the PACS"),
@@ -201,7 +201,7 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request) {
   // The alert precedes the note, so that a crash loses neither.
   const auto prepare_note = [&](const wire::RecheckState& state) -> Status {
     TWINFER_RETURN_IF_ERROR(store_recheck_state(database_, request, state, /*withdraws_report=*/true));
-    const ReportDestination& destination = *config_.report_destination;
+    const Peer& destination = config_.source_pacs.value().report_peer;
     access_log_.record_event({"dicom", destination.ae_title, destination.address.host},
                              {"retract_report", {request.id}});
     return {};
@@ -217,7 +217,7 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request) {
   }
   outcomes_.count_outcome(get_recheck_outcome_name(state));
   if (state.alert() != wire::RecheckState::ALERT_NONE && state.alert() != previous_alert) {
-    spdlog::error("the report of request {} needs an administrator in the PACS: {}", request.id.to_hex(),
+    spdlog::error("the report of request {} needs an administrator: {}", request.id.to_hex(),
                   state.alert_detail());
   }
   return store_recheck_state(database_, request, std::move(state));
@@ -225,7 +225,7 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request) {
 
 Status ReportRechecker::open_client() {
   // With [dicom.query], only a rejection note needs the association for storage.
-  const bool has_query_peer = config_.report_destination->query_peer.has_value();
+  const bool has_query_peer = config_.source_pacs.value().query_peer.has_value();
   std::unique_lock lock(mutex_);
   if (client_ && !is_client_cancelled_ && (has_query_peer || client_->is_open())) {
     return {};
@@ -237,7 +237,7 @@ Status ReportRechecker::open_client() {
   if (is_stopping_ || opening_report_count_ > 0) {
     return Error{ErrorCode::kUnavailable, "a report is waiting for an association with the PACS"};
   }
-  client_.emplace(config_, tls_layers_);
+  client_.emplace(config_, nullptr, tls_layers_);
   lock.unlock();
   return has_query_peer ? Status() : client_->open_association();
 }

@@ -19,8 +19,8 @@ namespace twinfer::gateway {
 // Thread-safe.
 class ReportRechecker {
  public:
-  // Starts the thread. `config` has a report destination. The references outlive this object.
-  ReportRechecker(const DicomConfig& config, PacsTlsLayers tls_layers, Spool& spool, const AccessLog& access_log,
+  // Starts the thread. `config` has a source PACS. The references outlive this object.
+  ReportRechecker(const DicomConfig& config, TlsLayers tls_layers, Spool& spool, const AccessLog& access_log,
                   prometheus::Registry& metrics, prometheus::Gauge& lag_seconds);
   ~ReportRechecker();
 
@@ -56,7 +56,7 @@ class ReportRechecker {
   void close_client();
 
   const DicomConfig& config_;
-  const PacsTlsLayers tls_layers_;
+  const TlsLayers tls_layers_;
   SpoolDatabase& database_;
   RecheckSchedule schedule_;
   const AccessLog& access_log_;

@@ -1,11 +1,9 @@
 #include "gateway/delivery/report_sender.h"
 
-#include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
 
 #include "gateway/intake/telemetry.h"
-#include "gateway/rendering/report.h"
-#include "gateway/rendering/secondary_capture.h"
+#include "gateway/rendering/instance_header.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -19,70 +17,50 @@ constexpr Duration kGrowthDelay = 40ms;
 constexpr Duration kGrowthRetryDelay = 2s;
 constexpr Duration kMinOutageDelay = 500ms;
 constexpr Duration kMaxOutageDelay = 15s;
-constexpr Duration kOverduePollInterval = 2s;
 // First attempts may occupy most associations, and retries only a few.
 constexpr std::chrono::seconds kFirstResponseTimeout = 10s;
 constexpr std::chrono::seconds kRetryResponseTimeout = 30s;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
-std::string get_reference(const LeasedReport& report) {
-  return get_report_reference(report.record, report.delivery_context);
-}
-
 std::chrono::seconds get_response_timeout(const LeasedReport& report) {
   return report.is_retry ? kRetryResponseTimeout : kFirstResponseTimeout;
 }
 
-// `study` is null if the report skips the query.
-Result<std::unique_ptr<DcmDataset>> adapt_instance(Result<std::unique_ptr<DcmDataset>> instance, DcmDataset* study) {
-  if (instance.is_ok() && study != nullptr) {
-    TWINFER_RETURN_IF_ERROR(copy_patient_attributes(*study, **instance));
-  }
-  return instance;
-}
-
-// The report's lease then expires, and the report is claimed again.
-void log_queue_error(const Status& status) {
-  if (!status.is_ok()) {
-    spdlog::warn("cannot update a report in the spool: {}", status.get_error().message);
-  }
+std::unique_ptr<DestinationClient> create_destination_client(DeliveryContext& context, const Destination& destination) {
+  return destination.kind == DestinationKind::kHl7Messages ? create_hl7_client(context, destination)
+: destination.kind == DestinationKind::kStudySummaries ? create_summary_client(context, destination)
+                                                           : create_instance_client(context, destination);
 }
 
 }  // namespace
 
-ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener,
-                           ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics)
-    : max_association_count_(config.report_destination->max_association_count),
-      sends_overlays_(config.report_destination->overlay_policy != OverlayPolicy::kNever),
-      unverified_alert_delay_(config.report_destination->unverified_alert_delay),
-      queue_(queue),
-      access_log_(access_log),
-      pacs_{"dicom", config.report_destination->ae_title, config.report_destination->address.host},
+ReportSender::ReportSender(DeliveryContext& context, const Destination& destination, prometheus::Registry& metrics)
+    : destination_(destination),
+      max_association_count_(destination.max_connection_count),
+      unverified_alert_delay_(context.config.source_pacs.value().unverified_alert_delay),
+      queue_(context.queue),
       report_seconds_(prometheus::BuildHistogram()
                           .Name("twinfer_gateway_report_seconds")
                           .Help("From acceptance to the report's delivery")
                           .Register(metrics)),
-      attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS"),
-      overlays_(metrics, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay in the PACS"),
-      overdue_report_count_(prometheus::BuildGauge()
-                                .Name("twinfer_gateway_overdue_report_count")
-                                .Help("Reports whose image the PACS has not confirmed for unverified_alert_delay_s")
-                                .Register(metrics)
-                                .Add({})) {
+      attempts_(prometheus::BuildCounter()
+                    .Name("twinfer_gateway_destination_attempts_total")
+                    .Help("Attempts to deliver a report to one destination")
+                    .Register(metrics)),
+      pacs_attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS") {
   while (workers_.size() < max_association_count_) {
-    workers_.emplace_back(config, tls_layers, opener);
+    workers_.emplace_back().client = create_destination_client(context, destination);
   }
   for (Worker& worker : workers_) {
     worker.thread = std::jthread([this, &worker] { run_worker(worker); });
   }
-  monitor_thread_ = std::jthread([this] { monitor_overdue_reports(); });
 }
 
 ReportSender::~ReportSender() {
   stop_source_.request_stop();
   for (Worker& worker : workers_) {
-    worker.association.cancel_transfers();
+    worker.client->cancel_transfers();
   }
   for (Worker& worker : workers_) {
     worker.thread.join();
@@ -90,17 +68,18 @@ ReportSender::~ReportSender() {
 }
 
 void ReportSender::run_worker(Worker& worker) {
-  PacsClient& association = worker.association;
+  DestinationClient& client = *worker.client;
   while (!stop_source_.stop_requested()) {
     std::optional<LeasedReport> report = open_association_on_demand(worker);
-    const bool was_opened = association.is_open();
-    while (association.is_open()) {
+    const bool was_opened = client.is_open();
+    while (client.is_open()) {
       if (report || (report = claim_next_report(worker))) {
-        log_queue_error(deliver_report(association, *std::exchange(report, std::nullopt)));
+        check_queue_status(deliver_report(client, *std::exchange(report, std::nullopt)));
       } else {
         try_release_association(worker);
       }
     }
+    client.close_connection();  // A failure of the destination's connection leaves the association for queries.
     const std::scoped_lock lock(mutex_);
     worker.occupancy = {};
     open_association_count_ -= was_opened ? 1 : 0;
@@ -120,7 +99,7 @@ void ReportSender::try_release_association(Worker& worker) {
     ++releasing_association_count_;
     worker.occupancy = {true, {Priority::kLive, false}};  // So that the urgent reports' share stays free.
     lock.unlock();
-    worker.association.release_association();
+    worker.client->close_connection();
     lock.lock();
     --releasing_association_count_;
   }
@@ -144,12 +123,12 @@ std::optional<LeasedReport> ReportSender::open_association_on_demand(Worker& wor
   std::optional<LeasedReport> report = claim_report(worker, is_first ? kIdleTimeout : 0s);
   const bool has_demand = report.has_value();
   if (has_demand && !is_first) {
-    log_queue_error(queue_.release_report(*std::exchange(report, std::nullopt)));
+    check_queue_status(queue_.release_report(*std::exchange(report, std::nullopt)));
   }
-  const Status status = has_demand ? worker.association.open_association() : Status();
+  const Status status = has_demand ? worker.client->open_connection() : Status();
   lock.lock();
   growth_time_ = get_time() + (status.is_ok() ? kGrowthDelay : kGrowthRetryDelay);
-  if (worker.association.is_open()) {
+  if (worker.client->is_open()) {
     ++open_association_count_;
     outage_delay_ = {};
   }
@@ -160,8 +139,8 @@ std::optional<LeasedReport> ReportSender::open_association_on_demand(Worker& wor
   if (status.is_ok()) {
     return report;
   }
-  log_queue_error(queue_.release_report(*report, {}, status.get_error().message));
-  attempts_.count_outcome("no_association");
+  check_queue_status(queue_.release_report(*report, {}, status.get_error().message));
+  count_attempt("no_association");
   outage_delay_ = std::clamp(2 * outage_delay_, kMinOutageDelay, kMaxOutageDelay);
   spdlog::warn("cannot deliver reports, retrying in {} s: {}", to_seconds(outage_delay_), status.get_error().message);
   sleep_until_stopped(outage_delay_);
@@ -201,7 +180,7 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
     return [priority](const ReportFilter& filter) { return filter.lowest_priority >= priority; };
   };
   const size_t quarter = max_association_count_ / 4;
-  ReportFilter filter = {Priority::kUrgent, is_below(quarter, std::mem_fn(&ReportFilter::includes_retries))};
+  ReportFilter filter = {Priority::kUrgent, is_below(quarter, std::mem_fn(&ReportFilter::includes_retries)), destination_.name};
   if (is_below(max_association_count_ - max_association_count_ / 8, has_priority(Priority::kLive))) {
     filter.lowest_priority =
         is_below(quarter, has_priority(Priority::kBackfill)) ? Priority::kBackfill : Priority::kLive;
@@ -219,94 +198,55 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
   return *std::move(report);
 }
 
-Status ReportSender::deliver_report(PacsClient& association, const LeasedReport& report) {
+Status ReportSender::deliver_report(DestinationClient& client, const LeasedReport& report) {
   const Result<ReportSubject> subject = parse_subject(report.record, report.delivery_context);
-  Status status = subject.is_ok() ? Status() : subject.get_error();
   std::unique_ptr<DcmDataset> study;
-  if (status.is_ok() && !report.skips_query) {
-    ImageVerdict verdict = verify_image(association, subject->source, report.record.version->manifest.eligibility.views,
+  if (subject.is_ok() && !report.skips_query) {
+    ImageVerdict verdict = verify_image(client.get_pacs_client(), subject->source, report.record.version->manifest.eligibility.views,
                                         get_response_timeout(report));
     if (verdict.state != ImageState::kPresent) {
       return defer_report(report, verdict);
     }
     study = std::move(verdict.studies.front());
   }
-  if (status.is_ok() && !report.is_report_stored) {
-    const auto dataset = adapt_instance(
-        build_report(report.record, report.delivery_context, report.predecessor_references), study.get());
-    if (dataset.is_ok()) {
-      TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
-      if (!is_current) {
-        return {};
-      }
-      // The PACS may store a report whose response a timeout or a crash loses.
-      access_log_.record_event(pacs_, {"send_report", {report.record.id}});
-    }
-    status =
-        dataset.is_ok() ? association.store_instance(**dataset, get_response_timeout(report)) : dataset.get_error();
+  const Result<bool> is_delivered =
+      subject.is_ok() ? client.send_result({report, subject->source, study.get(), get_response_timeout(report)})
+                      : subject.get_error();
+  if (is_delivered.is_ok() && !*is_delivered) {
+    return {};
   }
-  if (status.is_ok() && !report.is_report_stored) {
-    access_log_.record_event(pacs_, {"deliver_report", {report.record.id}});
-  }
-  // Second, so that its failure withholds no scores.
-  if (status.is_ok() && sends_overlays_ && !report.preview.empty()) {
-    status = deliver_overlay(association, report, study.get());
-  }
-  if (!status.is_ok() && stop_source_.stop_requested()) {
+  if (!is_delivered.is_ok() && stop_source_.stop_requested()) {
     return queue_.release_report(report);
   }
-  attempts_.count_outcome(status.is_ok() ? "delivered" : "failed");
-  if (status.is_ok()) {
-    report_seconds_.Add({{"priority", get_name(report.record.priority)}}, get_bucket_boundaries_s())
-        .Observe(to_seconds(get_wall_time() - report.record.acceptance_time));
+  count_attempt(is_delivered.is_ok() ? "delivered" : "failed");
+  const RequestRecord& record = report.record;
+  if (is_delivered.is_ok()) {
+    const prometheus::Labels labels = {{"priority", get_name(record.priority)},
+                                       {"model", record.version->manifest.name},
+                                       {"destination", destination_.name}};
+    report_seconds_.Add(labels, get_bucket_boundaries_s()).Observe(to_seconds(get_wall_time() - record.acceptance_time));
     return queue_.mark_delivered(report);
   }
-  spdlog::warn("attempt {} to deliver the report of request {} failed: {}", report.refusal_count + 1,
-               report.record.id.to_hex(), status.get_error().message);
-  return queue_.mark_refused(report, status.get_error().message);
+  spdlog::warn("attempt {} to deliver the report of request {} failed: {} ({})", report.refusal_count + 1,
+               record.id.to_hex(), is_delivered.get_error().message, destination_.to_string());
+  return queue_.mark_refused(report, is_delivered.get_error().message);
 }
 
 Status ReportSender::defer_report(const LeasedReport& report, const ImageVerdict& verdict) {
   if (stop_source_.stop_requested()) {
     return queue_.release_report(report);
   }
-  attempts_.count_outcome(get_name(verdict.state));
+  count_attempt(get_name(verdict.state));
   // An image that a modality also sends to the PACS is often absent at first.
   spdlog::log(verdict.state == ImageState::kAbsent ? spdlog::level::info : spdlog::level::warn,
-              "the report of request {} waits: {}", report.record.id.to_hex(), verdict.cause);
+              "the report of request {} waits: {} (for {})", report.record.id.to_hex(), verdict.cause, destination_.name);
   return queue_.defer_report(report, verdict.cause, unverified_alert_delay_);
 }
 
-Status ReportSender::deliver_overlay(PacsClient& association, LeasedReport report, DcmDataset* study) {
-  if (!association.accepts_class(UID_SecondaryCaptureImageStorage)) {
-    overlays_.count_outcome("unsupported");
-    spdlog::warn("request {} gets no overlay: the PACS does not accept Secondary Capture; see dicom.reports.overlays",
-                 report.record.id.to_hex());
-    return {};
-  }
-  const std::shared_future<Result<imaging::Preview>> decoding = previews_.decode_preview(report.preview);
-  const Result<imaging::Preview>& preview = decoding.get();
-  const auto dataset = adapt_instance(
-      preview.is_ok() ? build_secondary_capture(report.record, report.delivery_context, *preview) : preview.get_error(),
-      study);
-  report.is_report_stored = true;
-  TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
-  if (!is_current) {
-    return Error{ErrorCode::kUnavailable, "the report was withdrawn, held or taken over before its overlay"};
-  }
-  const Status status =
-      dataset.is_ok() ? association.store_instance(**dataset, get_response_timeout(report)) : dataset.get_error();
-  overlays_.count_outcome(status.is_ok() ? "delivered" : "failed");
-  return status.is_ok() ? status : add_context(status.get_error(), "the overlay");
-}
-
-void ReportSender::monitor_overdue_reports() {
-  while (!stop_source_.stop_requested()) {
-    if (const Result<size_t> count = queue_.count_overdue_reports(); count.is_ok()) {
-      overdue_report_count_.Set(double(*count));
-    }
-    previews_.clear_entries();
-    sleep_until_stopped(kOverduePollInterval);
+void ReportSender::count_attempt(const char* outcome) {
+  attempts_.Add({{"destination", destination_.name}, {"outcome", outcome}}).Increment();
+  if (destination_.name == kPacsDestination) {
+    pacs_attempts_.count_outcome(outcome);
   }
 }
 

@@ -1,34 +1,29 @@
-// Stores each ended request's report in the PACS. The spool's ReportQueue orders the reports and keeps each one's retry
-// delay. A report may arrive twice, always with the same SOP instance UID.
+// Delivers the reports of one destination. The spool's ReportQueue orders them and keeps each one's retry delay. A report
+// may arrive twice, always with the same SOP instance UID or control ID.
 //
 // Each attempt first queries the PACS, and stores nothing unless the study has the image and is under the image's
 // patient only. See journal/pacs-query.md.
 //
-// Each worker thread has at most one association. One association serves while it keeps up. Another is opened whenever
+// Each worker thread has at most one association, or connection to an HL7 receiver. One association serves while it keeps up. Another is opened whenever
 // all have been busy for a moment, so a report that the PACS does not answer delays no other. No report waits for a
 // further association, since the PACS may allow only one. See journal/report-delivery.md.
 #pragma once
 
-#include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 
 #include <condition_variable>
 #include <list>
 #include <thread>
 
-#include "gateway/core/access_log.h"
-#include "gateway/core/outcome_counter.h"
+#include "gateway/delivery/destination_client.h"
 #include "gateway/delivery/pacs_query.h"
-#include "gateway/delivery/preview_cache.h"
-#include "gateway/spool/report_queue.h"
 
 namespace twinfer::gateway {
 
 class ReportSender {
  public:
-  // Starts the workers. `config` has a report destination. The references outlive this object.
-  ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener,
-               ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics);
+  // Starts the workers. The references outlive this object.
+  ReportSender(DeliveryContext& context, const Destination& destination, prometheus::Registry& metrics);
   ~ReportSender();
 
  private:
@@ -38,10 +33,7 @@ class ReportSender {
     ReportFilter filter;
   };
   struct Worker {
-    Worker(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener)
-        : association(config, tls_layers, opener) {}
-
-    PacsClient association;
+    std::unique_ptr<DestinationClient> client;
     Occupancy occupancy;  // Guarded by `mutex_`.
     std::jthread thread;
   };
@@ -54,24 +46,18 @@ class ReportSender {
   // Returns nothing if the association is no longer needed.
   std::optional<LeasedReport> claim_next_report(Worker& worker);
   std::optional<LeasedReport> claim_report(Worker& worker, Duration timeout);
-  Status deliver_report(PacsClient& association, const LeasedReport& report);
+  Status deliver_report(DestinationClient& client, const LeasedReport& report);
   Status defer_report(const LeasedReport& report, const ImageVerdict& verdict);
-  // `study` is the PACS's match for the report's study, or null if the report skips the query.
-  Status deliver_overlay(PacsClient& association, LeasedReport report, DcmDataset* study);
-  void monitor_overdue_reports();
+  void count_attempt(const char* outcome);
   void sleep_until_stopped(Duration timeout);
 
+  const Destination& destination_;
   const size_t max_association_count_;
-  const bool sends_overlays_;
   const Duration unverified_alert_delay_;
   ReportQueue& queue_;
-  const AccessLog& access_log_;
-  const Caller pacs_;
   prometheus::Family<prometheus::Histogram>& report_seconds_;
-  OutcomeCounter attempts_;
-  OutcomeCounter overlays_;
-  prometheus::Gauge& overdue_report_count_;
-  PreviewCache previews_;
+  prometheus::Family<prometheus::Counter>& attempts_;
+  OutcomeCounter pacs_attempts_;
   std::stop_source stop_source_;
 
   std::mutex opening_mutex_;  // Held by the one worker that may open an association next.
@@ -84,7 +70,6 @@ class ReportSender {
   size_t releasing_association_count_ = 0;
   TimePoint growth_time_;  // Before it, no further association is opened.
   std::list<Worker> workers_;
-  std::jthread monitor_thread_;
 };
 
 }  // namespace twinfer::gateway

@@ -11,15 +11,6 @@ namespace {
 constexpr size_t kMaxAeTitleLength = 16;
 constexpr size_t kMaxModelCount = 16;
 
-std::string check_ae_title(config::TableReader& table, std::string_view key, std::string title) {
-  absl::StripAsciiWhitespace(&title);
-  const auto is_allowed = [](char character) { return absl::ascii_isprint(character) && character != '\\'; };
-  if (title.empty() || title.size() > kMaxAeTitleLength || !std::ranges::all_of(title, is_allowed)) {
-    table.report_error(key, "expected an AE title of 1 to 16 printable ASCII characters other than a backslash");
-  }
-  return title;
-}
-
 std::set<std::string> read_ae_titles(config::TableReader& table, std::string_view key) {
   std::set<std::string> titles;
   for (const std::string& title : table.read_strings(key)) {
@@ -35,41 +26,6 @@ void read_filter_values(config::TableReader& table, std::string_view key, std::o
       values->insert(absl::AsciiStrToUpper(absl::StripAsciiWhitespace(value)));
     }
   }
-}
-
-DicomTlsFiles read_tls_files(config::TableReader& table, std::string_view ca_key) {
-  DicomTlsFiles files;
-  if (table.has_key("certificate") || table.has_key("private_key")) {
-    files.credentials = table.read_credential_files();
-  }
-  if (table.has_key(ca_key)) {
-    files.peer_ca_certificate = table.read_path(ca_key);
-  }
-  return files;
-}
-
-DicomPeer read_dicom_peer(config::TableReader& table, std::string_view table_name) {
-  DicomPeer peer = {table.read_address("address"), check_ae_title(table, "ae_title", table.read_string("ae_title")),
-                    read_tls_files(table, "ca_certificate")};
-  if (peer.tls.is_enabled() && peer.tls.peer_ca_certificate.empty()) {
-    table.report_error("certificate", fmt::format("TLS needs {}.ca_certificate, to verify the PACS", table_name));
-  }
-  if (peer.address.host.find(':') != std::string::npos) {
-    table.report_error("address", "expected an IPv4 address or a host name");
-  }
-  return peer;
-}
-
-ReportDestination read_report_destination(config::TableReader table) {
-  ReportDestination destination = {read_dicom_peer(table, "dicom.reports")};
-  table.read_seconds("unverified_alert_delay_s", destination.unverified_alert_delay);
-  table.read_seconds("recheck_interval_s", destination.recheck_interval);
-  table.read_integer("max_association_count", destination.max_association_count, 1, 64);
-  if (bool has_overlays = false; table.has_key("overlays")) {
-    table.read_boolean("overlays", has_overlays);
-    destination.overlay_policy = has_overlays ? OverlayPolicy::kAlways : OverlayPolicy::kNever;
-  }
-  return destination;
 }
 
 std::vector<std::string> read_model_names(config::TableReader& table, const std::string& default_model) {
@@ -121,7 +77,28 @@ void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
 
 }  // namespace
 
-DicomConfig read_dicom_config(config::TableReader table, const std::string& default_model) {
+std::string check_ae_title(config::TableReader& table, std::string_view key, std::string title) {
+  absl::StripAsciiWhitespace(&title);
+  const auto is_allowed = [](char character) { return absl::ascii_isprint(character) && character != '\\'; };
+  if (title.empty() || title.size() > kMaxAeTitleLength || !std::ranges::all_of(title, is_allowed)) {
+    table.report_error(key, "expected an AE title of 1 to 16 printable ASCII characters other than a backslash");
+  }
+  return title;
+}
+
+DicomTlsFiles read_tls_files(config::TableReader& table, std::string_view ca_key) {
+  DicomTlsFiles files;
+  if (table.has_key("certificate") || table.has_key("private_key")) {
+    files.credentials = table.read_credential_files();
+  }
+  if (table.has_key(ca_key)) {
+    files.peer_ca_certificate = table.read_path(ca_key);
+  }
+  return files;
+}
+
+DicomConfig read_dicom_config(config::TableReader& root_table, const std::string& default_model) {
+  config::TableReader table = root_table.read_table("dicom");
   DicomConfig dicom = {.model_names = read_model_names(table, default_model)};
   if (table.has_key("ae_title")) {
     dicom.ae_title = check_ae_title(table, "ae_title", table.read_string("ae_title"));
@@ -135,18 +112,7 @@ DicomConfig read_dicom_config(config::TableReader table, const std::string& defa
   dicom.filter.approved_views = read_approved_views(table);
   table.read_boolean("allow_cleartext", dicom.allows_cleartext);
   table.read_boolean("allow_no_reports", dicom.allows_no_reports);
-  if (table.has_key("reports")) {
-    dicom.report_destination = read_report_destination(table.read_table("reports"));
-  }
-  if (table.has_key("query")) {
-    config::TableReader query_table = table.read_table("query");
-    DicomPeer peer = read_dicom_peer(query_table, "dicom.query");
-    if (dicom.report_destination) {
-      dicom.report_destination->query_peer = std::move(peer);
-    } else {
-      table.report_error("query", "queries only verify reports, so this table needs dicom.reports");
-    }
-  }
+  read_destination_keys(root_table, table, dicom);
   return dicom;
 }
 

@@ -35,13 +35,8 @@ class DiagnosingTlsConnection : public DcmTLSConnection {
 
  private:
   OFCondition add_verification_error(const OFCondition& condition) const {
-    const auto result = SSL_get_verify_result(session_);
-    if (condition.good() || result == X509_V_OK) {
-      return condition;
-    }
-    const std::string text =
-        fmt::format("the peer's certificate is refused: {}", X509_verify_cert_error_string(result));
-    return makeDcmnetCondition(DULC_TLSERROR, OF_error, text.c_str());
+    const std::optional<std::string> text = condition.good() ? std::nullopt : find_certificate_error(session_);
+    return text ? makeDcmnetCondition(DULC_TLSERROR, OF_error, text->c_str()) : condition;
   }
 
   const SSL* const session_;  // Owned by the base class.
@@ -118,6 +113,23 @@ Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFil
   return layer;
 }
 
+SSL* create_tls_session(DcmTLSTransportLayer& layer) {
+  SSL* session = SSL_new(layer.getNativeHandle());
+  TWINFER_CHECK(session != nullptr);
+  if (const char* host = X509_VERIFY_PARAM_get0_host(SSL_get0_param(session), 0)) {
+    SSL_set_tlsext_host_name(session, host);
+  }
+  return session;
+}
+
+std::optional<std::string> find_certificate_error(const SSL* session) {
+  const auto result = SSL_get_verify_result(session);
+  if (result == X509_V_OK) {
+    return std::nullopt;
+  }
+  return fmt::format("the peer's certificate is refused: {}", X509_verify_cert_error_string(result));
+}
+
 DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket, OFBool /*use_secure_layer*/) {
   handover_lock_ = {};
   release_socket();
@@ -130,8 +142,8 @@ DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket
   if (!tls_layer_) {
     return new Connection<DcmTCPConnection>(socket);
   }
-  SSL* session = SSL_new(tls_layer_->getNativeHandle());
-  TWINFER_CHECK(session != nullptr && SSL_set_fd(session, socket) == 1);
+  SSL* session = create_tls_session(*tls_layer_);
+  TWINFER_CHECK(SSL_set_fd(session, socket) == 1);
   return new Connection<DiagnosingTlsConnection>(socket, session);
 }
 

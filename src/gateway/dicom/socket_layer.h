@@ -16,6 +16,10 @@ namespace twinfer::gateway {
 // Null if `files` does not enable TLS. A requestor also checks that the peer's certificate names `peer_host`.
 Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFiles& files, T_ASC_NetworkRole role,
                                                                const std::string& peer_host = {});
+// The caller owns the result. A requestor's session tells the server the host name that it verifies.
+SSL* create_tls_session(DcmTLSTransportLayer& layer);
+// Why a handshake has refused the peer's certificate, if it has.
+std::optional<std::string> find_certificate_error(const SSL* session);
 
 // Serves one association at a time.
 class SocketLayer final : public DcmTransportLayer {

@@ -1,6 +1,7 @@
 // The reports that await the PACS: list, retry, release and drop.
 #include <absl/strings/numbers.h>
 
+#include "gateway/delivery/delivery_service.h"
 #include "gateway/http/routes.h"
 #include "gateway/rendering/report.h"
 
@@ -131,7 +132,7 @@ Result<HttpResponse> drop_destination(const RouteContext& context, HttpRequest& 
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "drop_report"));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"destination"}));
   const std::string destination = request.get_parameter("destination");
-  if (destination.empty() || context.delivery.has_destination(destination)) {
+  if (destination.empty() || context.delivery_service.has_destination(destination)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "destination is '{:.80}', expected one that this gateway's configuration no longer has",
                       destination);

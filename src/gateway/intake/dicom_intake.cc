@@ -73,13 +73,19 @@ StoreOutcome DicomIntake::submit_instance(std::string_view file_contents, const 
 Submission DicomIntake::create_submission(const DicomAttributes& attributes, const Claimant& claimant,
                                           const Caller& caller, const Receipt& receipt) const {
   const bool is_urgent_order = claimant.priority == Priority::kLive && attributes.requested_priority == "STAT";
+  std::map<std::string, std::vector<DeliveryRoute>> routes;
+  for (const std::string& model_name : options_.model_names) {
+    if (std::vector<DeliveryRoute> model_routes = options_.list_routes(model_name, caller); !model_routes.empty()) {
+      routes[model_name] = std::move(model_routes);
+    }
+  }
   return {.priority = is_urgent_order ? Priority::kUrgent : claimant.priority,
           .interface = Interface::kDicom,
           .sender = claimant.sender,
           .identity = get_resend_identity(attributes),
           .receipt = receipt,
-          .delivery_context = options_.overlay_policy ? encode_delivery_context(attributes) : "",
-          .overlay_policy = options_.overlay_policy.value_or(OverlayPolicy::kNever),
+          .delivery_context = routes.empty() ? "" : encode_delivery_context(attributes),
+          .routes = std::move(routes),
           .caller = caller,
           .identifiers = get_image_identifiers(attributes)};
 }

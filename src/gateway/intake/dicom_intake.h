@@ -25,7 +25,8 @@ struct StoreOutcome {
 
 struct IntakeOptions {
   std::vector<std::string> model_names;
-  std::optional<OverlayPolicy> overlay_policy;  // Absent if no reports are made.
+  // The destinations that take a model's results.
+  std::function<std::vector<DeliveryRoute>(const std::string& model_name, const Caller&)> list_routes;
 };
 
 // Thread-safe.

@@ -17,16 +17,11 @@ constexpr Duration kReceiptPollInterval = std::chrono::milliseconds(100);
 
 Error make_draining_error() { return {ErrorCode::kUnavailable, "the gateway is shutting down"}; }
 
-bool needs_overlay(OverlayPolicy policy, const model::Manifest& manifest) {
-  const bool has_findings = model::has_thresholds(manifest) || model::has_heat_maps(manifest);
-  return policy == OverlayPolicy::kAlways || (policy == OverlayPolicy::kWithFindings && has_findings);
-}
-
 // Decodes one file for any number of models.
 class ScanDecoder {
  public:
-  ScanDecoder(imaging::FileDecoder& file, const ServiceOptions& options, OverlayPolicy overlay_policy)
-      : file_(file), options_(options), overlay_policy_(overlay_policy) {}
+  ScanDecoder(imaging::FileDecoder& file, const ServiceOptions& options, const Submission& submission)
+      : file_(file), options_(options), submission_(submission) {}
 
   Status decode_input(NewRequest& request) {
     const model::Manifest& manifest = request.record.version->manifest;
@@ -46,7 +41,7 @@ class ScanDecoder {
     const bool is_ineligible = !input.is_ok() && imaging::find_ineligibility_cause(input.get_error());
     if (!input.is_ok()) {
       const auto pixels = file_.preprocess_image(manifest.preprocessing, /*checks_content=*/false,
-                                                 needs_overlay(overlay_policy_, manifest) ? &preview : nullptr);
+                                                 needs_preview(manifest) ? &preview : nullptr);
       input = pixels.is_ok() ? model::quantize_pixels(manifest, *pixels) : Result<RingArray>(pixels.get_error());
     }
     if (input.is_ok()) {
@@ -57,17 +52,24 @@ class ScanDecoder {
   }
 
  private:
+  bool needs_preview(const model::Manifest& manifest) const {
+    const auto routes = submission_.routes.find(manifest.name);
+    return routes != submission_.routes.end() && std::ranges::any_of(routes->second, [&](const DeliveryRoute& route) {
+             return needs_overlay(route.overlay_policy, manifest);
+           });
+  }
+
   Result<RingArray> prepare_scan(const model::Manifest& manifest, imaging::Preview& preview) {
     const std::vector<std::string>& names = options_.filtered_model_names;
     const bool is_filtered = names.empty() || std::ranges::count(names, manifest.name) > 0;
     const imaging::SiteFilter filter =
         is_filtered ? options_.site_filter : imaging::SiteFilter{.approved_views = options_.site_filter.approved_views};
-    return model::prepare_scan(file_, manifest, filter, needs_overlay(overlay_policy_, manifest) ? &preview : nullptr);
+    return model::prepare_scan(file_, manifest, filter, needs_preview(manifest) ? &preview : nullptr);
   }
 
   // Empty without an overlay.
   std::string encode_preview(const model::Manifest& manifest, const imaging::Preview& preview) {
-    if (!needs_overlay(overlay_policy_, manifest)) {
+    if (!needs_preview(manifest)) {
       return "";
     }
     std::string& encoded = encoded_previews_[imaging::encode_preview(preview, imaging::PreviewCoding::kRaw)];
@@ -76,7 +78,7 @@ class ScanDecoder {
 
   imaging::FileDecoder& file_;
   const ServiceOptions& options_;
-  const OverlayPolicy overlay_policy_;
+  const Submission& submission_;
   std::map<std::string, std::string> encoded_previews_;  // By their uncompressed form.
 };
 
@@ -128,7 +130,7 @@ imaging::FileDecoder RequestService::open_file(std::string_view file_contents, c
 Result<Acceptance> RequestService::submit_image(const Submission& submission, std::string_view file_contents) {
   const Claimant claimant = {submission.priority, submission.sender};
   imaging::FileDecoder file = open_file(file_contents, claimant);
-  ScanDecoder decoder(file, options_, submission.overlay_policy);
+  ScanDecoder decoder(file, options_, submission);
   const InputDecoder decode_input = [&](NewRequest& request) { return decoder.decode_input(request); };
   return run_submission(submission, [&] {
     return Acceptances{accept_upload(submission, view_as_bytes(file_contents), &file, decode_input)};
@@ -148,7 +150,7 @@ Result<Acceptance> RequestService::submit_tensor(const Submission& submission, s
 std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submission& submission,
                                                                  std::span<const std::string> model_names,
                                                                  imaging::FileDecoder& file, const Status& refusal) {
-  ScanDecoder decoder(file, options_, submission.overlay_policy);
+  ScanDecoder decoder(file, options_, submission);
   const InputDecoder decode_input = [&](NewRequest& request) { return decoder.decode_input(request); };
   return run_submission(submission, [&] {
     std::vector<NewRequest> requests;
@@ -172,6 +174,7 @@ RequestService::Acceptances RequestService::run_submission(const Submission& sub
   const TimePoint start_time = loop_.get_time();
   ++submission_count_;
   Acceptances acceptances = accept_requests();
+  telemetry_.record_skipped_image(acceptances);
   std::vector<Priority> priorities;
   for (const Result<Acceptance>& acceptance : acceptances) {
     record_submission(submission, acceptance, loop_.get_time() - start_time);
@@ -199,10 +202,14 @@ NewRequest RequestService::create_request(const Submission& submission, const st
                                    .interface = submission.interface,
                                    .timeout = submission.timeout.value_or(default_timeout)},
                         .sender = submission.sender,
-                        .delivery_context = submission.delivery_context,
                         .resend_key = compute_resend_key(submission.interface, model_name, submission.identity,
                                                          submission.version_id, contents),
                         .receipt = submission.receipt};
+  if (const auto routes = submission.routes.find(model_name); routes != submission.routes.end()) {
+    request.delivery_context = submission.delivery_context;
+    request.routes = routes->second;
+    request.record.series_key = compute_series_key(submission.identifiers, model_name);
+  }
   request.origin.set_client_name(submission.caller.name);
   *request.origin.mutable_identifiers() = submission.identifiers;
   return request;
@@ -214,6 +221,9 @@ Status RequestService::prepare_request(const Submission& submission, const Input
   if (request.record.version == nullptr) {
     TWINFER_ASSIGN_OR_RETURN(request.record.version, resolve_model(request.model_name, submission.version_id));
   }
+  TWINFER_ASSIGN_OR_RETURN(request.site_thresholds,
+                           resolve_site_thresholds(options_.findings, request.record.version->manifest));
+  request.record.version = apply_site_thresholds(request.record.version, request.site_thresholds);
   TWINFER_RETURN_IF_ERROR(decode_input(request));
   request.origin.set_intake_us(int64_t(to_microseconds(loop_.get_time() - start_time)));
   return {};

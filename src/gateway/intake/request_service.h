@@ -20,6 +20,7 @@ struct ServiceOptions {
   // Applies to DICOM files from every interface: for the models with these names, or for all if there is none.
   imaging::SiteFilter site_filter;
   std::vector<std::string> filtered_model_names;
+  SiteFindings findings;
   std::filesystem::path access_log_file;
   bool is_access_log_in_data_directory = false;  // A restore then replaces it.
 };
@@ -36,9 +37,9 @@ struct Submission {
   // Its scope is the interface and the model name. See gateway/reconciliation/decision.h.
   ResendIdentity identity;
   std::optional<Receipt> receipt;
-  // If not empty, the ended request enters the ReportQueue, and does not expire while it is there.
+  // With these two, the ended request of a model with routes enters the ReportQueue, and does not expire while it is there.
   std::string delivery_context;
-  OverlayPolicy overlay_policy = OverlayPolicy::kNever;  // Requires a delivery context.
+  std::map<std::string, std::vector<DeliveryRoute>> routes;  // By model name.
   std::optional<Duration> timeout;                       // Absent: the configured timeout of the priority.
   Caller caller;
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.

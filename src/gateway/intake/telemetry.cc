@@ -86,9 +86,7 @@ Telemetry::Telemetry(prometheus::Registry& registry)
 
 void Telemetry::record_submission(Interface interface, const Result<Acceptance>& acceptance, Duration duration) {
   submissions_.Add({{"interface", get_name(interface)}, {"outcome", get_outcome_name(acceptance)}}).Increment();
-  if (const auto cause =
-          acceptance.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(acceptance.get_error())) {
-    skipped_instances_.Add({{"cause", imaging::kIneligibilityCauseNames[size_t(*cause)]}}).Increment();
+  if (!acceptance.is_ok() && imaging::find_ineligibility_cause(acceptance.get_error())) {
     const std::optional<std::string> description = imaging::find_unapproved_description(acceptance.get_error());
     const std::lock_guard lock(mutex_);
     if (description &&
@@ -99,6 +97,16 @@ void Telemetry::record_submission(Interface interface, const Result<Acceptance>&
   if (acceptance.is_ok() && !acceptance->is_duplicate) {
     acceptance_seconds_.Add({{"interface", get_name(interface)}}, get_bucket_boundaries_s())
         .Observe(to_seconds(duration));
+  }
+}
+
+void Telemetry::record_skipped_image(std::span<const Result<Acceptance>> acceptances) {
+  const auto find_cause = [](const Result<Acceptance>& acceptance) {
+    return acceptance.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(acceptance.get_error());
+  };
+  if (!acceptances.empty() && std::ranges::all_of(acceptances, [&](const auto& entry) { return find_cause(entry).has_value(); })) {
+    const auto index = size_t(find_cause(acceptances[0]).value_or(imaging::IneligibilityCause()));
+    skipped_instances_.Add({{"cause", imaging::kIneligibilityCauseNames[index]}}).Increment();
   }
 }
 

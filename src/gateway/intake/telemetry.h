@@ -58,6 +58,8 @@ class Telemetry {
   explicit Telemetry(prometheus::Registry& registry);
 
   void record_submission(Interface interface, const Result<Acceptance>& acceptance, Duration duration);
+  // Counts the image once, with the first model's cause, if it is ineligible for all of its models.
+  void record_skipped_image(std::span<const Result<Acceptance>> acceptances);
   void record_outcome(const RequestRecord& record);
   void record_http_response(int status);
   void set_state(GatewayState state);

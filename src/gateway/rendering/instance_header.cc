@@ -1,14 +1,17 @@
 #include "gateway/rendering/instance_header.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <dcmtk/dcmdata/dcuid.h>
 #include <dcmtk/dcmdata/dcvrtm.h>
 #include <dcmtk/dcmsr/codes/dcm.h>
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include "gateway/core/image_identifiers.h"
 #include "gateway/core/resend_identity.h"
 #include "imaging/dicom/attribute_fields.h"
+#include "imaging/dicom/character_set.h"
 #include "model/digest.h"
 
 namespace twinfer::gateway {
@@ -59,6 +62,41 @@ Status copy_study_attributes(const DicomAttributes& source, DcmItem& dataset) {
   return {};
 }
 
+// Sorts the results of a series like their images. Most devices give each view a series with the instance number 1.
+std::string derive_instance_number(const DicomAttributes& source) {
+  uint32_t series_number = 0;
+  uint32_t instance_number = 0;
+  series_number = absl::SimpleAtoi(source.series_number, &series_number) ? series_number % 1'000'000 : 0;
+  instance_number = absl::SimpleAtoi(source.instance_number, &instance_number) ? instance_number % 1000 : 1;
+  return std::to_string(series_number * 1000 + instance_number);
+}
+
+// Gives `parent` an item of `sequence` with the values that `source` had there, if it had any.
+Status copy_sequence_item(const DicomAttributes& source, const DcmTagKey& sequence, DcmItem& parent) {
+  for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
+    if (DcmItem* item = nullptr; field.sequence == sequence && !(source.*field.member).empty()) {
+      TWINFER_CHECK(parent.findOrCreateSequenceItem(sequence, item).good());
+      TWINFER_RETURN_IF_ERROR(put_strings(*item, {{field.tag, source.*field.member}}));
+    }
+  }
+  return {};
+}
+
+// The SR Document General module requires every attribute, even if it is empty.
+Status write_referenced_request(const DicomAttributes& source, DcmItem& dataset) {
+  DcmItem* request = nullptr;
+  TWINFER_CHECK(dataset.findOrCreateSequenceItem(DCM_ReferencedRequestSequence, request).good());
+  request->insertEmptyElement(DCM_ReferencedStudySequence);
+  request->insertEmptyElement(DCM_RequestedProcedureCodeSequence);
+  TWINFER_RETURN_IF_ERROR(copy_sequence_item(source, DCM_IssuerOfAccessionNumberSequence, *request));
+  return put_strings(*request, {{DCM_StudyInstanceUID, source.study_instance_uid},
+                                {DCM_AccessionNumber, imaging::get_verbatim_string(dataset, DCM_AccessionNumber)},
+                                {DCM_PlacerOrderNumberImagingServiceRequest, source.placer_order_number},
+                                {DCM_FillerOrderNumberImagingServiceRequest, source.filler_order_number},
+                                {DCM_RequestedProcedureID, source.requested_procedure_id},
+                                {DCM_RequestedProcedureDescription, source.requested_procedure_description}});
+}
+
 }  // namespace
 
 // Anonymizers write UIDs with letters, which a PACS accepts. DCMTK would write a value with a leading "=" as the UID of
@@ -93,7 +131,8 @@ Result<ReportSubject> parse_subject(const RequestRecord& record, std::string_vie
   std::string identity = delivery_context.starts_with(kContextPrefix)
                              ? record.id.to_hex()
                              : get_report_identity(record, source, delivery_context.starts_with(kFormerContextPrefix));
-  return ReportSubject{std::move(source), std::move(identity)};
+  const bool shares_series = !record.series_key.empty() && record.state != RequestState::kFailed;
+  return ReportSubject{std::move(source), identity, shares_series ? record.series_key : identity};
 }
 
 std::string derive_uid(std::string_view purpose, const std::string& identity) {
@@ -107,12 +146,12 @@ std::string derive_uid(std::string_view purpose, const std::string& identity) {
   return fmt::format("2.25.{}", uuid);
 }
 
-ResultInstance derive_report_instance(const std::string& identity) {
-  return {UID_EnhancedSRStorage, derive_uid("series", identity), derive_uid("instance", identity)};
+ResultInstance derive_report_instance(const std::string& identity, const std::string& series_identity) {
+  return {UID_EnhancedSRStorage, derive_uid("series", series_identity), derive_uid("instance", identity)};
 }
 
-ResultInstance derive_overlay_instance(const std::string& identity) {
-  return {UID_SecondaryCaptureImageStorage, derive_uid("overlay series", identity),
+ResultInstance derive_overlay_instance(const std::string& identity, const std::string& series_identity) {
+  return {UID_SecondaryCaptureImageStorage, derive_uid("overlay series", series_identity),
           derive_uid("overlay instance", identity)};
 }
 
@@ -137,12 +176,39 @@ Status write_study_header(const DicomAttributes& source, WallTime content_time, 
 
 Status write_instance_header(const RequestRecord& record, const DicomAttributes& source, DcmItem& dataset) {
   TWINFER_RETURN_IF_ERROR(write_study_header(source, record.end_time, dataset));
+  TWINFER_RETURN_IF_ERROR(put_strings(dataset, {{DCM_InstanceNumber, derive_instance_number(source)}}));
   DcmItem* equipment = nullptr;
   TWINFER_CHECK(dataset.findOrCreateSequenceItem(DCM_ContributingEquipmentSequence, equipment).good());
   DSRCodedEntryValue(CODE_DCM_ProcessingEquipment).writeSequence(*equipment, DCM_PurposeOfReferenceCodeSequence);
   return put_strings(*equipment, {{DCM_Manufacturer, "twinfer"},
                                   {DCM_ManufacturerModelName, record.version->manifest.name},
                                   {DCM_SoftwareVersions, record.version->id.to_hex()}});
+}
+
+bool has_same_order(const DicomAttributes& source, DcmItem& dataset) {
+  const auto decode_number = [](const std::string& character_set, const std::string& number) {
+    return normalize_identifier(imaging::convert_value_to_utf8(character_set, DCM_AccessionNumber, number));
+  };
+  return decode_number(source.character_set, source.accession_number) ==
+         decode_number(imaging::get_string(dataset, DCM_SpecificCharacterSet),
+                       imaging::get_verbatim_string(dataset, DCM_AccessionNumber));
+}
+
+Status write_order_attributes(const DicomAttributes& source, DcmItem& dataset) {
+  TWINFER_RETURN_IF_ERROR(copy_sequence_item(source, DCM_IssuerOfPatientIDQualifiersSequence, dataset));
+  if (!has_same_order(source, dataset)) {
+    return {};
+  }
+  TWINFER_RETURN_IF_ERROR(copy_sequence_item(source, DCM_IssuerOfAccessionNumberSequence, dataset));
+  if ((source.requested_procedure_id + source.placer_order_number + source.filler_order_number).empty()) {
+    return {};
+  }
+  if (imaging::get_string(dataset, DCM_Modality) == "SR") {
+    return write_referenced_request(source, dataset);
+  }
+  DicomAttributes procedure = source;  // An image's item has no order numbers.
+  procedure.placer_order_number = procedure.filler_order_number = "";
+  return copy_sequence_item(procedure, DCM_RequestAttributesSequence, dataset);
 }
 
 }  // namespace twinfer::gateway

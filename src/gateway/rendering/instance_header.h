@@ -8,6 +8,8 @@
 
 namespace twinfer::gateway {
 
+inline constexpr const char* kPrivateCodingScheme = "99TWINFER";
+
 // A report needs these UIDs to find its study.
 Status check_uids(const imaging::DicomAttributes& attributes);
 
@@ -18,6 +20,8 @@ Result<imaging::DicomAttributes> decode_delivery_context(std::string_view delive
 struct ReportSubject {
   imaging::DicomAttributes source;
   std::string identity;  // What the new UIDs depend on. See build_report().
+  // Likewise for its series. A failure is no result, and has series of its own, whose descriptions say so.
+  std::string series_identity;
 };
 
 Result<ReportSubject> parse_subject(const RequestRecord& record, std::string_view delivery_context);
@@ -32,9 +36,9 @@ struct ResultInstance {
   std::string sop_instance_uid;
 };
 
-// For a ReportSubject's `identity`.
-ResultInstance derive_report_instance(const std::string& identity);
-ResultInstance derive_overlay_instance(const std::string& identity);
+// For a ReportSubject's identities.
+ResultInstance derive_report_instance(const std::string& identity, const std::string& series_identity);
+ResultInstance derive_overlay_instance(const std::string& identity, const std::string& series_identity);
 
 Status put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values);
 
@@ -42,5 +46,9 @@ Status put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std
 Status write_study_header(const imaging::DicomAttributes& source, WallTime content_time, DcmItem& dataset);
 // The same, with the request's model as the contributing equipment.
 Status write_instance_header(const RequestRecord& record, const imaging::DicomAttributes& source, DcmItem& dataset);
+// False if `dataset` has taken another accession number from the PACS.
+bool has_same_order(const imaging::DicomAttributes& source, DcmItem& dataset);
+// Adds the issuers of the identifiers, and the order if has_same_order().
+Status write_order_attributes(const imaging::DicomAttributes& source, DcmItem& dataset);
 
 }  // namespace twinfer::gateway

@@ -2,14 +2,11 @@
 
 #include <absl/strings/str_split.h>
 #include <dcmtk/dcmdata/dcuid.h>
-#include <dcmtk/dcmsr/codes/dcm.h>
-#include <dcmtk/dcmsr/dsrdoctr.h>
 #include <dcmtk/dcmsr/dsrsoprf.h>
 #include <fmt/ranges.h>
 
+#include "gateway/rendering/content_writer.h"
 #include "gateway/rendering/result_picture.h"
-#include "imaging/dicom/character_set.h"
-#include "imaging/dicom/dataset.h"
 #include "model/contract.h"
 #include "model/masks.h"
 
@@ -18,94 +15,6 @@ namespace {
 
 using imaging::DicomAttributes;
 using enum DSRTypes::E_RelationshipType;
-using Relationship = DSRTypes::E_RelationshipType;
-
-constexpr const char* kPrivateCodingScheme = "99TWINFER";
-
-// Declares UTF-8 in each content item whose text needs it. Readers that follow only the top-level declaration show such
-// a text wrongly, so this is for a source whose own character set is invalid.
-void declare_utf8_in_items(DcmItem& parent) {
-  DcmItem* item = nullptr;
-  for (int index = 0; parent.findAndGetSequenceItem(DCM_ContentSequence, item, index).good(); ++index) {
-    if (!imaging::is_ascii(imaging::get_string(*item, DCM_TextValue))) {
-      item->putAndInsertString(DCM_SpecificCharacterSet, "ISO_IR 192");
-    }
-    declare_utf8_in_items(*item);
-  }
-}
-
-// Appends content items, and keeps the first error.
-class ContentWriter {
- public:
-  ContentWriter() {
-    tree_.addContentItem(DSRTypes::RT_isRoot, DSRTypes::VT_Container);
-    check_condition(tree_.getCurrentContentItem().setConceptName(CODE_DCM_ImagingMeasurementReport));
-    identify_template("1500");
-  }
-
-  // Later items go into the container, until close_container().
-  void open_container(const DSRCodedEntryValue& name) { add_item(DSRTypes::VT_Container, name); }
-  void close_container() { tree_.goUp(); }
-
-  void identify_template(const char* identifier) {
-    check_condition(tree_.getCurrentContentItem().setTemplateIdentification(identifier, "DCMR"));
-  }
-
-  void add_text(const DSRCodedEntryValue& name, const std::string& text, Relationship relationship = RT_contains) {
-    needs_utf8_ |= !imaging::is_ascii(text);
-    check_condition(add_item(DSRTypes::VT_Text, name, relationship).setStringValue(text, /*check=*/OFFalse));
-    tree_.goUp();
-  }
-
-  void add_context_uid(const DSRCodedEntryValue& name, const std::string& uid) {
-    check_condition(add_item(DSRTypes::VT_UIDRef, name, RT_hasObsContext).setStringValue(uid));
-    tree_.goUp();
-  }
-
-  void add_code(const DSRCodedEntryValue& name, const DSRCodedEntryValue& value,
-                Relationship relationship = RT_contains) {
-    check_condition(add_item(DSRTypes::VT_Code, name, relationship).setCodeValue(value));
-    tree_.goUp();
-  }
-
-  void add_image(const DSRCodedEntryValue& name, const DicomAttributes& source) {
-    check_condition(add_item(DSRTypes::VT_Image, name)
-                        .setImageReference({source.sop_class_uid, source.sop_instance_uid, OFFalse}, OFFalse));
-    tree_.goUp();
-  }
-
-  void add_number(const DSRCodedEntryValue& name, double number) {
-    // A decimal string has at most 16 characters, so the exact value is added as a double.
-    DSRNumericMeasurementValue value(fmt::format("{:.6g}", number), DSRCodedEntryValue("1", "UCUM", "no units"));
-    check_condition(value.setFloatingPointRepresentation(number));
-    check_condition(add_item(DSRTypes::VT_Num, name).setNumericValue(value));
-    tree_.goUp();
-  }
-
-  // The patient's name keeps the source's bytes, which every PACS can match, unless a text needs UTF-8.
-  OFCondition write_content(DcmDataset& dataset) {
-    const bool lacks_utf8 = needs_utf8_ && !imaging::convert_to_utf8(dataset);
-    check_condition(tree_.write(dataset));
-    if (lacks_utf8) {
-      declare_utf8_in_items(dataset);
-    }
-    return condition_;
-  }
-
- private:
-  void check_condition(const OFCondition& condition) { condition_ = condition_.good() ? condition : condition_; }
-
-  // Moves to the new child of the current item.
-  DSRContentItem& add_item(DSRTypes::E_ValueType type, const DSRCodedEntryValue& name,
-                           Relationship relationship = RT_contains) {
-    check_condition(tree_.addChildContentItem(relationship, type, name));
-    return tree_.getCurrentContentItem();
-  }
-
-  bool needs_utf8_ = false;
-  DSRDocumentTree tree_{DSRTypes::DT_EnhancedSR};
-  OFCondition condition_;
-};
 
 // TID 1204, TID 1001 and the procedure.
 void write_context(const model::ModelVersion& version, ContentWriter& writer) {
@@ -135,25 +44,42 @@ void close_measurement_group(const ReportSubject& subject, ContentWriter& writer
   writer.close_container();
 }
 
+void write_score(const model::Manifest& manifest, const model::Prediction& prediction, size_t index, ContentWriter& writer) {
+  writer.add_number({"score", kPrivateCodingScheme, "Score"}, prediction.scores[index]);
+  if (const std::optional<bool> is_positive = prediction.findings[index]) {
+    writer.add_number({"threshold", kPrivateCodingScheme, "Threshold"}, manifest.thresholds[index].value_or(0));
+    writer.add_code({"result", kPrivateCodingScheme, "Result"},
+                    *is_positive ? DSRCodedEntryValue("10828004", "SCT", "Positive")
+                                 : DSRCodedEntryValue("260385009", "SCT", "Negative"));
+  }
+}
+
+std::string format_impression(const std::vector<std::string>& positive_labels, bool has_thresholds) {
+  if (!positive_labels.empty()) {
+    return fmt::format("Positive findings: {}", fmt::join(positive_labels, ", "));
+  }
+  return has_thresholds ? "No score reaches its threshold" : "";
+}
+
+void write_impression(const std::string& impression, ContentWriter& writer) {
+  if (!impression.empty()) {
+    writer.open_container({"C0034375", "UMLS", "Qualitative Evaluations"});
+    writer.add_text({"impression", kPrivateCodingScheme, "Impression"}, impression);
+    writer.close_container();
+  }
+}
+
 // One TID 1501 group per label, with the most important first, and one per mask. Returns the impression, which needs
 // thresholds.
 std::string write_measurements(const RequestRecord& record, const ReportSubject& subject, ContentWriter& writer) {
   const model::Manifest& manifest = record.version->manifest;
   const model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
-  const std::vector<size_t> ranking = model::rank_labels(manifest, prediction);
   std::vector<std::string> positive_labels;
   writer.open_container(CODE_DCM_ImagingMeasurements);
-  for (const size_t index : ranking) {
-    const std::string& label = manifest.labels[index];
-    open_measurement_group(label, index, subject, writer);
-    writer.add_number({"score", kPrivateCodingScheme, "Score"}, prediction.scores[index]);
-    if (const std::optional<bool> is_positive = prediction.findings[index]) {
-      writer.add_number({"threshold", kPrivateCodingScheme, "Threshold"}, manifest.thresholds[index].value_or(0));
-      writer.add_code({"result", kPrivateCodingScheme, "Result"},
-                      *is_positive ? DSRCodedEntryValue("10828004", "SCT", "Positive")
-                                   : DSRCodedEntryValue("260385009", "SCT", "Negative"));
-      positive_labels.insert(positive_labels.end(), *is_positive ? 1 : 0, label);
-    }
+  for (const size_t index : model::rank_labels(manifest, prediction)) {
+    open_measurement_group(manifest.labels[index], index, subject, writer);
+    write_score(manifest, prediction, index, writer);
+    positive_labels.insert(positive_labels.end(), prediction.findings[index].value_or(false) ? 1 : 0, manifest.labels[index]);
     close_measurement_group(subject, writer);
   }
   for (size_t index = manifest.labels.size(); const model::HeatMap& mask : prediction.masks) {
@@ -162,10 +88,7 @@ std::string write_measurements(const RequestRecord& record, const ReportSubject&
     close_measurement_group(subject, writer);
   }
   writer.close_container();
-  if (!positive_labels.empty()) {
-    return fmt::format("Positive findings: {}", fmt::join(positive_labels, ", "));
-  }
-  return model::has_thresholds(manifest) ? "No score reaches its threshold" : "";
+  return format_impression(positive_labels, model::has_thresholds(manifest));
 }
 
 OFCondition write_content(const RequestRecord& record, const ReportSubject& subject, DcmDataset& dataset) {
@@ -191,12 +114,7 @@ OFCondition write_content(const RequestRecord& record, const ReportSubject& subj
   if (record.is_range_unchecked) {
     writer.add_text(CODE_DCM_Comment, std::string(kUncheckedRangeNotice));
   }
-  if (const std::string impression = failure.empty() ? write_measurements(record, subject, writer) : "No result";
-      !impression.empty()) {
-    writer.open_container({"C0034375", "UMLS", "Qualitative Evaluations"});
-    writer.add_text({"impression", kPrivateCodingScheme, "Impression"}, impression);
-    writer.close_container();
-  }
+  write_impression(failure.empty() ? write_measurements(record, subject, writer) : "No result", writer);
   return writer.write_content(dataset);
 }
 
@@ -221,43 +139,177 @@ std::string format_reference(const std::string& study_uid, const std::string& se
   return fmt::format("{}\\{}\\{}", study_uid, series_uid, instance_uid);
 }
 
+Status write_document_header(const ResultInstance& instance, const char* series_number, const std::string& description,
+                             DcmDataset& dataset) {
+  dataset.insertEmptyElement(DCM_ReferencedPerformedProcedureStepSequence);
+  dataset.insertEmptyElement(DCM_PerformedProcedureCodeSequence);
+  return put_strings(dataset, {{DCM_SOPClassUID, instance.sop_class_uid},
+                               {DCM_SOPInstanceUID, instance.sop_instance_uid},
+                               {DCM_SeriesInstanceUID, instance.series_instance_uid},
+                               {DCM_Modality, "SR"},
+                               {DCM_SeriesNumber, series_number},
+                               {DCM_SeriesDescription, description},
+                               {DCM_CompletionFlag, "COMPLETE"},
+                               {DCM_VerificationFlag, "UNVERIFIED"}});
+}
+
+// A summary that follows another differs from it in these, and so does a retry with other contents.
+std::string get_summary_identity(const StudySummary& summary) {
+  std::string identity = fmt::format("summary {}", summary.omitted_count);
+  for (const SummarizedRequest& request : summary.requests) {
+    identity += "\\" + request.record.id.to_hex();
+  }
+  for (const ExcludedImage& image : summary.excluded_images) {
+    identity += "\\" + image.sop_instance_uid;
+  }
+  return identity;
+}
+
+ResultInstance derive_summary_instance(const StudySummary& summary) {
+  return derive_report_instance(get_summary_identity(summary), "summary " + summary.requests.at(0).record.series_key);
+}
+
+// The model's versions may differ in their labels and thresholds, so a positive finding outranks a higher score.
+std::string write_highest_scores(const StudySummary& summary, ContentWriter& writer) {
+  struct Candidate {
+    std::tuple<bool, double> rank;
+    size_t request_index = 0;
+    size_t label_index = 0;
+  };
+  std::vector<model::Prediction> predictions(summary.requests.size());
+  std::map<std::string, Candidate> candidates;
+  bool has_thresholds = false;
+  for (size_t request_index = 0; request_index < predictions.size(); ++request_index) {
+    const RequestRecord& record = summary.requests[request_index].record;
+    const model::Manifest& manifest = record.version->manifest;
+    if (!describe_missing_scores(record).empty()) {
+      continue;
+    }
+    const model::Prediction& prediction = predictions[request_index] =
+        model::compute_prediction(manifest, std::span(record.logits_fixed_point).first(manifest.labels.size()));
+    has_thresholds |= model::has_thresholds(manifest);
+    for (size_t index = 0; index < manifest.labels.size(); ++index) {
+      const Candidate candidate = {{prediction.findings[index].value_or(false), prediction.scores[index]}, request_index, index};
+      Candidate& best = candidates.try_emplace(manifest.labels[index], candidate).first->second;
+      best = candidate.rank > best.rank ? candidate : best;
+    }
+  }
+  if (candidates.empty()) {
+    return "No result";
+  }
+  std::vector<std::pair<std::string, Candidate>> ranking(candidates.begin(), candidates.end());
+  std::ranges::stable_sort(ranking, std::greater(), [](const auto& entry) { return entry.second.rank; });
+  std::vector<std::string> positive_labels;
+  ReportSubject subject = {.identity = get_summary_identity(summary)};
+  writer.open_container(CODE_DCM_ImagingMeasurements);
+  for (size_t index = 0; index < ranking.size(); ++index) {
+    const auto& [label, best] = ranking[index];
+    const SummarizedRequest& request = summary.requests[best.request_index];
+    subject.source = {request.image.sop_class_uid(), request.image.sop_instance_uid()};
+    open_measurement_group(label, index, subject, writer);
+    write_score(request.record.version->manifest, predictions[best.request_index], best.label_index, writer);
+    writer.add_text(CODE_DCM_AlgorithmVersion, request.record.version->id.to_hex());
+    positive_labels.insert(positive_labels.end(), std::get<bool>(best.rank) ? 1 : 0, label);
+    close_measurement_group(subject, writer);
+  }
+  writer.close_container();
+  return format_impression(positive_labels, has_thresholds);
+}
+
+OFCondition write_summary_content(const StudySummary& summary, const model::ModelVersion& version, DcmDataset& dataset) {
+  std::vector<ExcludedImage> unscored_images;
+  for (const SummarizedRequest& request : summary.requests) {
+    if (std::string cause = describe_missing_scores(request.record); !cause.empty()) {
+      unscored_images.push_back({request.image.sop_instance_uid(), std::move(cause)});
+    }
+  }
+  const size_t scored_count = summary.requests.size() - unscored_images.size();
+  unscored_images.insert(unscored_images.end(), summary.excluded_images.begin(), summary.excluded_images.end());
+  ContentWriter writer;
+  write_context(version, writer);
+  const bool is_complete = unscored_images.empty() && summary.omitted_count == 0;
+  writer.add_code(CODE_DCM_SummaryOfAnalyses, scored_count == 0 ? CODE_DCM_Failed
+                                              : is_complete     ? CODE_DCM_Succeeded
+                                                                : CODE_DCM_PartiallySucceeded);
+  writer.add_text(CODE_DCM_AlgorithmName, version.manifest.name);
+  writer.add_number({"scored-count", kPrivateCodingScheme, "Scored Images"}, double(scored_count));
+  if (!version.manifest.intended_use.empty()) {
+    writer.add_text({"intended-use", kPrivateCodingScheme, "Intended Use"}, version.manifest.intended_use);
+  }
+  for (const auto& [uid, cause] : unscored_images) {
+    writer.add_text({"unscored", kPrivateCodingScheme, "Unscored Image"}, imaging::decode_utf8_or_latin1(uid + ": " + cause));
+  }
+  if (summary.omitted_count > 0) {
+    writer.add_text(CODE_DCM_Comment, fmt::format("Omitted images, whose reports are held or which the PACS does not "
+                                                  "confirm in this study: {}", summary.omitted_count));
+  }
+  write_impression(write_highest_scores(summary, writer), writer);
+  return writer.write_content(dataset);
+}
+
 }  // namespace
+
+std::string get_summary_reference(const StudySummary& summary) {
+  const ResultInstance instance = derive_summary_instance(summary);
+  return format_reference(summary.requests.at(0).image.study_instance_uid(), instance.series_instance_uid,
+                          instance.sop_instance_uid);
+}
+
+Result<std::unique_ptr<DcmDataset>> build_study_summary(const StudySummary& summary, const DicomAttributes& source,
+                                                        const char* sop_class_uid) {
+  const RequestRecord& last_record =
+      std::ranges::max_element(summary.requests, {}, [](const auto& request) { return request.record.end_time; })->record;
+  auto dataset = std::make_unique<DcmDataset>();
+  TWINFER_RETURN_IF_ERROR(write_instance_header(last_record, source, *dataset));
+  ResultInstance instance = derive_summary_instance(summary);
+  instance.sop_class_uid = sop_class_uid;
+  TWINFER_RETURN_IF_ERROR(write_document_header(
+      instance, "9003", fmt::format("Model summary: {:.48}", last_record.version->manifest.name), *dataset));
+  TWINFER_RETURN_IF_ERROR(put_strings(
+      *dataset, {{DCM_InstanceNumber, std::to_string(summary.requests.size() + summary.excluded_images.size())}}));
+  DSRSOPInstanceReferenceList evidence(DCM_CurrentRequestedProcedureEvidenceSequence);
+  for (const SummarizedRequest& request : summary.requests) {
+    const wire::ImageIdentifiers& image = request.image;
+    evidence.addItem(image.study_instance_uid(), image.series_instance_uid(), image.sop_class_uid(),
+                     image.sop_instance_uid(), /*check=*/OFFalse);
+  }
+  std::vector<std::string> predecessors(summary.predecessor_references.begin(), summary.predecessor_references.end());
+  std::erase(predecessors, get_summary_reference(summary));
+  for (const OFCondition& condition :
+       {evidence.write(*dataset), write_references(DCM_PredecessorDocumentsSequence, sop_class_uid, predecessors, *dataset),
+        write_summary_content(summary, *last_record.version, *dataset)}) {
+    if (condition.bad()) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot build the summary: {}", condition.text());
+    }
+  }
+  return dataset;
+}
 
 std::string get_report_reference(const RequestRecord& record, std::string_view delivery_context) {
   const Result<ReportSubject> subject = parse_subject(record, delivery_context);
   if (!subject.is_ok()) {
     return "";
   }
-  const ResultInstance report = derive_report_instance(subject->identity);
+  const ResultInstance report = derive_report_instance(subject->identity, subject->series_identity);
   return format_reference(subject->source.study_instance_uid, report.series_instance_uid, report.sop_instance_uid);
 }
 
 Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, std::string_view delivery_context,
-                                                 const std::vector<std::string>& predecessor_references) {
+                                                 const std::vector<std::string>& predecessor_references, const char* sop_class_uid) {
   TWINFER_ASSIGN_OR_RETURN(const ReportSubject subject, parse_subject(record, delivery_context));
   const DicomAttributes& source = subject.source;
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
-  const ResultInstance report = derive_report_instance(subject.identity);
-  const bool has_scores = describe_missing_scores(record).empty();
-  TWINFER_RETURN_IF_ERROR(
-      put_strings(*dataset, {{DCM_SOPClassUID, report.sop_class_uid},
-                             {DCM_SOPInstanceUID, report.sop_instance_uid},
-                             {DCM_SeriesInstanceUID, report.series_instance_uid},
-                             {DCM_Modality, "SR"},
-                             {DCM_SeriesNumber, "9001"},
-                             {DCM_SeriesDescription, has_scores               ? "Model scores"
-                                                     : record.is_out_of_range ? "Out of range: no scores"
-                                                                              : "Model failure: no scores"},
-                             {DCM_CompletionFlag, "COMPLETE"},
-                             {DCM_VerificationFlag, "UNVERIFIED"}}));
-  dataset->insertEmptyElement(DCM_ReferencedPerformedProcedureStepSequence);
-  dataset->insertEmptyElement(DCM_PerformedProcedureCodeSequence);
+  const ResultInstance report = derive_report_instance(subject.identity, subject.series_identity);
+  const std::string description = record.state == RequestState::kFailed
+                                      ? "Model failure: no scores"
+                                      : fmt::format("Model scores: {:.48}", record.version->manifest.name);
+  TWINFER_RETURN_IF_ERROR(write_document_header({sop_class_uid, report.series_instance_uid, report.sop_instance_uid}, "9001", description, *dataset));
   const std::string evidence =
       format_reference(source.study_instance_uid, source.series_instance_uid, source.sop_instance_uid);
   for (const OFCondition& condition :
        {write_references(DCM_CurrentRequestedProcedureEvidenceSequence, source.sop_class_uid, {evidence}, *dataset),
-        write_references(DCM_PredecessorDocumentsSequence, UID_EnhancedSRStorage, predecessor_references, *dataset),
+        write_references(DCM_PredecessorDocumentsSequence, sop_class_uid, predecessor_references, *dataset),
         write_content(record, subject, *dataset)}) {
     if (condition.bad()) {
       return make_error(ErrorCode::kInvalidArgument, "cannot build the report: {}", condition.text());

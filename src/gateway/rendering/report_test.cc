@@ -92,7 +92,7 @@ TEST_F(ReportTest, KeepsTheScoresUnderPlaceholderLabelsAndHasAComment) {
   EXPECT_THAT(print_report(), HasSubstr("the model has no labels"));
   EXPECT_THAT(print_report(), HasSubstr("class_0"));
   EXPECT_THAT(print_report(), ::testing::Not(HasSubstr("not scored")));
-  EXPECT_EQ(get_report_value(DCM_SeriesDescription), "Model scores");
+  EXPECT_EQ(get_report_value(DCM_SeriesDescription), "Model scores: " + version_->manifest.name);
 }
 
 TEST_F(ReportTest, KeepsTheCharacterSetUnlessALabelNeedsUtf8) {

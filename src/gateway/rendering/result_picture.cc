@@ -233,17 +233,18 @@ OverlayContents describe_overlay(const RequestRecord& record) {
 }
 
 Result<std::shared_ptr<const imaging::TextPanel>> prepare_text_panel(const model::ModelVersion& version) {
-  using Entry = std::pair<ModelVersionId, std::shared_ptr<const imaging::TextPanel>>;
+  using Entry = std::pair<std::pair<ModelVersionId, std::vector<std::optional<double>>>, std::shared_ptr<const imaging::TextPanel>>;
+  const Entry::first_type key = {version.id, version.manifest.thresholds};  // A site may have its own thresholds.
   static std::mutex mutex;
   static std::list<Entry> entries;  // The most recently used one is first.
   const std::scoped_lock lock(mutex);
-  if (const auto entry = std::ranges::find(entries, version.id, &Entry::first); entry != entries.end()) {
+  if (const auto entry = std::ranges::find(entries, key, &Entry::first); entry != entries.end()) {
     entries.splice(entries.begin(), entries, entry);
   } else {
     const size_t value_length = kScoreLength + (model::has_thresholds(version.manifest) ? kFindingLength : 0);
     TWINFER_ASSIGN_OR_RETURN(imaging::TextPanel panel,
                              imaging::TextPanel::create(list_alternative_rows(version.manifest), value_length));
-    entries.emplace_front(version.id, std::make_shared<const imaging::TextPanel>(std::move(panel)));
+    entries.emplace_front(key, std::make_shared<const imaging::TextPanel>(std::move(panel)));
     entries.resize(std::min(entries.size(), kMaxPanelCount));
   }
   return entries.front().second;

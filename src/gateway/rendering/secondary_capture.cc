@@ -51,7 +51,7 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
   const char* title = record.state == RequestState::kSucceeded ? "Model overlay" : "Model failure";
-  const ResultInstance overlay = derive_overlay_instance(subject.identity);
+  const ResultInstance overlay = derive_overlay_instance(subject.identity, subject.series_identity);
   const bool has_orientation = imaging::parse_patient_orientation(source.patient_orientation).has_value();
   TWINFER_RETURN_IF_ERROR(
       put_strings(*dataset, {{DCM_SOPClassUID, overlay.sop_class_uid},

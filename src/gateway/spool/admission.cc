@@ -65,11 +65,13 @@ RequestContents create_contents(const NewRequest& request) {
   *stored.mutable_origin() = request.origin;
   stored.set_input_checksum(compute_input_checksum(request.input));
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
+  stored.mutable_site_thresholds()->insert(request.site_thresholds.begin(), request.site_thresholds.end());
+  stored.set_series_key(record.series_key);
   for (const DeliveryRoute& route : request.delivery_context.empty() ? std::vector<DeliveryRoute>() : request.routes) {
     wire::Delivery& delivery =
         route.is_selected ? *stored.add_deliveries() : contents.unselected_deliveries.emplace_back();
     delivery.set_destination(route.destination);
-    delivery.set_needs_preview(route.needs_preview);
+    delivery.set_needs_preview(needs_overlay(route.overlay_policy, record.version->manifest));
   }
   return contents;
 }

@@ -1,6 +1,7 @@
 // The transaction in which a scan becomes a request, repeats one, or is refused.
 #pragma once
 
+#include "gateway/core/site_findings.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/spool_database.h"
 
@@ -27,6 +28,7 @@ struct NewRequest {
   std::string sender;
   std::string delivery_context;
   std::vector<DeliveryRoute> routes = {{}};  // With a delivery context.
+  SiteThresholds site_thresholds;  // The version of `record` has them.
 
   ResendKey resend_key;
   wire::RequestOrigin origin;

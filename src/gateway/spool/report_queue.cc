@@ -113,7 +113,7 @@ std::optional<LeasedReport> lease_due_report(Transaction& transaction, const Rep
       break;
     }
     // The query may have read the row before another transaction's commit.
-    has_other_reports |= row->reports.size() > 1;
+    has_other_reports |= row->reports.size() > 1 && !transaction.is_exclusive();
     if (const auto entry = row->reports.find(filter.destination);
         entry != row->reports.end() && entry->second.lane && entry->second.due_us <= transaction.get_clock_us()) {
       report = lease_report(transaction, *row, filter.destination);
@@ -158,9 +158,7 @@ std::optional<std::vector<StudyRequest>> list_study_requests(Transaction& transa
     if (delivery == nullptr) {
       continue;
     }
-    if (const auto entry = row.reports.find(destination);
-        entry != row.reports.end() && entry->second.lease_token != 0 &&
-        entry->second.lease_token == delivery->start_token() && entry->second.due_us > transaction.get_clock_us()) {
+    if (is_being_sent(transaction, row, destination)) {
       return std::nullopt;
     }
     if (Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
@@ -209,7 +207,7 @@ Result<bool> ReportQueue::change_leased_report(const LeasedReport& report, const
     if (!row || !row->reports.contains(report.destination)) {
       return false;
     }
-    has_other_reports = row->reports.size() > 1;
+    has_other_reports = row->reports.size() > 1 && !transaction.is_exclusive();
     ReportColumns& columns = row->reports.at(report.destination);
     if (!transaction.is_lease_valid(report.lease, columns.lease_token, columns.due_us)) {
       return false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/core/site_findings.h"
 #include "gateway/spool/identifier_index.h"
 
 namespace twinfer::gateway {
@@ -220,6 +221,13 @@ wire::Delivery* find_delivery(wire::SpooledRequest& stored, std::string_view des
   return const_cast<wire::Delivery*>(find_delivery(std::as_const(stored), destination));
 }
 
+bool is_being_sent(const Transaction& transaction, const RequestRow& row, const std::string& destination) {
+  const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, destination) : nullptr;
+  const auto entry = row.reports.find(destination);
+  return delivery != nullptr && entry != row.reports.end() && entry->second.lease_token != 0 &&
+         entry->second.lease_token == delivery->start_token() && entry->second.due_us > transaction.get_clock_us();
+}
+
 std::optional<HoldCause> RequestRow::get_hold_cause() const {
   std::optional<HoldCause> cause;
   for (const auto& [destination, report] : reports) {
@@ -424,12 +432,13 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
     return make_damage_error(id);
   }
   RequestRecord record = {
-      .version = version,
+      .version = apply_site_thresholds(version, {stored->site_thresholds().begin(), stored->site_thresholds().end()}),
       .priority = Priority(stored->priority()),
       .interface = Interface(stored->interface()),
       .acceptance_time = WallTime(WallTime::duration(stored->acceptance_time_us())),
       .timeout = std::chrono::microseconds(stored->timeout_us()),
       .input_checksum = stored->input_checksum(),
+      .series_key = stored->series_key(),
       .state = RequestState(stored->state()),
       .end_time = WallTime(WallTime::duration(stored->end_time_us())),
       .logits_fixed_point = get_logits(*stored),

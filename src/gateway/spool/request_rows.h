@@ -90,6 +90,8 @@ struct RequestContents {
 // Null if `destination` has no report of the request.
 const wire::Delivery* find_delivery(const wire::SpooledRequest& stored, std::string_view destination);
 wire::Delivery* find_delivery(wire::SpooledRequest& stored, std::string_view destination);
+// Whether a transmission to `destination` has started under the report's present lease.
+bool is_being_sent(const Transaction& transaction, const RequestRow& row, const std::string& destination);
 
 // In the order of `ids`, without the unknown ones. One round trip.
 std::vector<RequestRow> load_rows(Transaction& transaction, std::span<const std::string> ids);

@@ -104,10 +104,10 @@ void Transaction::renew_leases() {
   }
 }
 
-// Reads first, since an update would lock a row that every acceptance of the version needs.
+// Reads first, since an update would lock a row that every acceptance of the version needs. Does not cache
+// `version`, whose manifest may have a site's thresholds.
 void Transaction::store_version(const std::shared_ptr<const model::ModelVersion>& version) {
   if (read_version(version->id.to_bytes()) == nullptr) {
-    versions_[version->id.to_bytes()] = version;
     execute_statement(
         "INSERT INTO versions VALUES (?1, ?2) ON CONFLICT (id) DO UPDATE SET description = excluded.description",
         {version->id.bytes, version->description});

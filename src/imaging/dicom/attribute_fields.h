@@ -12,6 +12,9 @@ struct AttributeField {
   DcmTagKey tag;
   std::string DicomAttributes::*member;
   bool is_shared_by_study = false;  // A new instance in the same study copies it.
+  bool is_optional = false;         // A value that cannot be used is omitted, and refuses no file.
+  bool belongs_to_order = false;    // It no longer holds once the accession number has changed.
+  DcmTagKey sequence;               // If it is set, its first item has the attribute.
 };
 
 const std::vector<AttributeField>& get_attribute_fields();

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <dcmtk/dcmdata/dcdatset.h>
 #include <fmt/format.h>
 
@@ -80,6 +81,22 @@ std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
   return value;
 }
 
+// Text in a sequence could not follow an instance's conversion to UTF-8.
+std::string read_optional_field(DcmItem& dataset, const AttributeField& field) {
+  constexpr size_t kMaxOptionalValueBytes = 199;
+  DcmItem* item = nullptr;
+  std::string value = dataset.findAndGetSequenceItem(field.sequence, item).good() ? get_string(*item, field.tag) : "";
+  if (value.empty() && (field.sequence == DcmTagKey() || field.sequence == DCM_RequestAttributesSequence)) {
+    value = get_string(dataset, field.tag);
+  }
+  const bool is_usable = field.sequence == DcmTagKey() || std::ranges::all_of(value, absl::ascii_isprint);
+  return is_usable && value.size() <= kMaxOptionalValueBytes ? value : "";
+}
+
+std::string get_field_key(const AttributeField& field) {
+  return (field.sequence == DcmTagKey() ? "" : field.sequence.toString()) + field.tag.toString();
+}
+
 }  // namespace
 
 const std::vector<AttributeField>& get_attribute_fields() {
@@ -122,7 +139,20 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_StudyDescription, &DicomAttributes::study_description, true},
       {DCM_AccessionNumber, &DicomAttributes::accession_number, true},
       {DCM_ReferringPhysicianName, &DicomAttributes::referring_physician_name, true},
-      {DCM_TimezoneOffsetFromUTC, &DicomAttributes::timezone_offset, true}};
+      {DCM_TimezoneOffsetFromUTC, &DicomAttributes::timezone_offset, true},
+{DCM_SeriesNumber, &DicomAttributes::series_number, false, true},
+{DCM_InstanceNumber, &DicomAttributes::instance_number, false, true},
+{DCM_StationName, &DicomAttributes::station_name, false, true},
+{DCM_ManufacturerModelName, &DicomAttributes::device_model_name, false, true},
+{DCM_UniversalEntityID, &DicomAttributes::patient_issuer_uid, false, true, false, DCM_IssuerOfPatientIDQualifiersSequence},
+{DCM_UniversalEntityIDType, &DicomAttributes::patient_issuer_uid_type, false, true, false, DCM_IssuerOfPatientIDQualifiersSequence},
+{DCM_LocalNamespaceEntityID, &DicomAttributes::accession_issuer_name, false, true, true, DCM_IssuerOfAccessionNumberSequence},
+{DCM_UniversalEntityID, &DicomAttributes::accession_issuer_uid, false, true, true, DCM_IssuerOfAccessionNumberSequence},
+{DCM_UniversalEntityIDType, &DicomAttributes::accession_issuer_uid_type, false, true, true, DCM_IssuerOfAccessionNumberSequence},
+{DCM_RequestedProcedureID, &DicomAttributes::requested_procedure_id, false, true, true, DCM_RequestAttributesSequence},
+{DCM_RequestedProcedureDescription, &DicomAttributes::requested_procedure_description, false, true, true, DCM_RequestAttributesSequence},
+{DCM_PlacerOrderNumberImagingServiceRequest, &DicomAttributes::placer_order_number, false, true, true, DCM_RequestAttributesSequence},
+{DCM_FillerOrderNumberImagingServiceRequest, &DicomAttributes::filler_order_number, false, true, true, DCM_RequestAttributesSequence}};
   return fields;
 }
 
@@ -140,7 +170,7 @@ DicomAttributes read_attribute_fields(DcmItem& dataset) {
     const bool is_copied_text =
         field.is_shared_by_study && DcmTag(field.tag).getVR().isAffectedBySpecificCharacterSet();
     attributes.*field.member =
-        is_copied_text ? get_verbatim_string(dataset, field.tag) : read_field(dataset, field.tag);
+        field.is_optional ? read_optional_field(dataset, field) : is_copied_text ? get_verbatim_string(dataset, field.tag) : read_field(dataset, field.tag);
   }
   return attributes;
 }
@@ -162,7 +192,9 @@ std::string serialize_dicom_attributes(const DicomAttributes& attributes) {
   nlohmann::json values = nlohmann::json::object();
   for (const AttributeField& field : get_attribute_fields()) {
     const std::string& value = attributes.*field.member;
-    values[field.tag.toString()] = nlohmann::json::binary({value.begin(), value.end()});
+    if (!field.is_optional || !value.empty()) {
+values[get_field_key(field)] = nlohmann::json::binary({value.begin(), value.end()});
+}
   }
   std::string serialized;
   nlohmann::json::to_cbor({{"format", kSerializationFormat}, {"values", values}}, serialized);
@@ -178,7 +210,7 @@ Result<DicomAttributes> parse_dicom_attributes(std::string_view serialized) {
     const auto& values = document.at("values").get_ref<const nlohmann::json::object_t&>();
     DicomAttributes attributes;
     for (const AttributeField& field : get_attribute_fields()) {
-      if (const auto value = values.find(field.tag.toString()); value != values.end()) {
+      if (const auto value = values.find(get_field_key(field)); value != values.end()) {
         (attributes.*field.member).assign(value->second.get_binary().begin(), value->second.get_binary().end());
       }
     }

@@ -1,0 +1,38 @@
+// What a hospital has decided about a model's labels: the tables [findings.MODEL.LABEL]. See docs/hl7.md.
+#pragma once
+
+#include <map>
+
+#include "gateway/core/request.h"
+
+namespace twinfer::gateway {
+
+enum class WorklistPriority : uint8_t { kRoutine, kAsap, kStat };
+
+struct FindingOptions {
+  WorklistPriority priority = WorklistPriority::kRoutine;  // Of a positive finding.
+  std::string code;                                        // Empty, or with `coding_scheme`.
+  std::string coding_scheme;
+  std::optional<double> threshold;  // In place of the vendor's.
+};
+
+using ModelFindings = std::map<std::string, FindingOptions>;  // By label.
+using SiteFindings = std::map<std::string, ModelFindings>;    // By model name.
+using SiteThresholds = std::map<uint32_t, double>;            // By the label's index.
+
+// Empty for a model without a table.
+const ModelFindings& get_model_findings(const SiteFindings& findings, const std::string& model_name);
+
+// kUnavailable if a table of the model could never take effect: its label is unknown, or it has a priority and neither
+// it nor the model has a threshold.
+Result<SiteThresholds> resolve_site_thresholds(const SiteFindings& findings, const model::Manifest& manifest);
+
+// A copy of `version` whose manifest has `thresholds`, so that every output of a request uses them. Its id and its
+// description stay. Keeps the last few copies. Thread-safe.
+std::shared_ptr<const model::ModelVersion> apply_site_thresholds(std::shared_ptr<const model::ModelVersion> version,
+                                                                 const SiteThresholds& thresholds);
+
+// The highest one among the positive findings. kRoutine without scores.
+WorklistPriority compute_worklist_priority(const SiteFindings& findings, const RequestRecord& record);
+
+}  // namespace twinfer::gateway

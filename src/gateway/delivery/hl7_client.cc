@@ -1,0 +1,75 @@
+// Sends each result as one ORU^R01. See journal/destinations.md.
+#include "gateway/delivery/destination_client.h"
+#include "gateway/delivery/mllp_client.h"
+#include "gateway/delivery/pacs_query.h"
+#include "gateway/rendering/report.h"
+#include "imaging/dicom/attribute_fields.h"
+
+namespace twinfer::gateway {
+namespace {
+
+// With the PACS's updates of the patient and the accession number.
+Result<imaging::DicomAttributes> update_attributes(const imaging::DicomAttributes& image, DcmDataset* study) {
+  DcmDataset header;
+  TWINFER_RETURN_IF_ERROR(write_study_header(image, {}, header));
+  TWINFER_RETURN_IF_ERROR(study != nullptr ? copy_patient_attributes(*study, header) : Status());
+  const imaging::DicomAttributes updates = imaging::read_attribute_fields(header);
+  const bool is_same_order = has_same_order(image, header);
+  imaging::DicomAttributes attributes = image;
+  for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
+    if (field.is_shared_by_study) {
+      attributes.*field.member = updates.*field.member;
+    } else if (field.belongs_to_order && !is_same_order) {
+      (attributes.*field.member).clear();
+    }
+  }
+  return attributes;
+}
+
+class Hl7Client final : public DestinationClient {
+ public:
+  using DestinationClient::DestinationClient;
+
+  bool is_open() const override { return receiver_.is_open(); }
+  Status open_connection() override { return receiver_.open_connection(); }
+  void close_connection() override {
+    receiver_.close_connection();
+    DestinationClient::close_connection();
+  }
+  void cancel_transfers() override {
+    receiver_.cancel_transfers();
+    DestinationClient::cancel_transfers();
+  }
+
+  Result<bool> send_result(const ConfirmedReport& confirmed) override {
+    const RequestRecord& record = confirmed.report.record;
+    const SiteFindings& findings = context_.config.findings;
+    TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes image, update_attributes(confirmed.image, confirmed.study));
+    const Result<std::optional<std::vector<StudyRequest>>> start = context_.queue.start_study_delivery(
+        confirmed.report, get_report_reference(record, confirmed.report.delivery_context));
+    if (!check_queue_status(start.is_ok() ? Status() : start.get_error()) || !*start) {
+      return false;
+    }
+    WorklistPriority priority = compute_worklist_priority(findings, record);
+    for (const StudyRequest& request : **start) {
+      priority = request.is_started ? std::max(priority, compute_worklist_priority(findings, request.record)) : priority;
+    }
+    const std::string message = build_result_message(
+        destination_.hl7_parties, get_model_findings(findings, record.version->manifest.name), record, image, priority);
+    record_access("send_report", {record.id});
+    TWINFER_RETURN_IF_ERROR(receiver_.send_message(message, get_control_id(record.id), confirmed.response_timeout));
+    record_access("deliver_report", {record.id});
+    return true;
+  }
+
+ private:
+  MllpClient receiver_{destination_, context_.tls_layers.at(destination_.table_name)};
+};
+
+}  // namespace
+
+std::unique_ptr<DestinationClient> create_hl7_client(DeliveryContext& context, const Destination& destination) {
+  return std::make_unique<Hl7Client>(context, destination);
+}
+
+}  // namespace twinfer::gateway
