@@ -61,9 +61,7 @@ def site(request, run_twinfer, start_cluster, tmp_path_factory, model):
     if request.param == "postgres":
         settings.append(f"database_url={request.getfixturevalue('replicated_postgres').create_database()}")
     directory = tmp_path_factory.mktemp("site")
-    with start_reporting_gateway(
-        run_twinfer, start_cluster, directory, settings, model=model[0]
-    ) as gateway:
+    with start_reporting_gateway(run_twinfer, start_cluster, directory, settings, model=model[0]) as gateway:
         yield gateway, receiver
 
 
@@ -200,7 +198,9 @@ def test_wrong_response_confirms_nothing(gateway, receiver, cause):
     receiver.closes_connections = cause.startswith("ended")
     gateway.store_scans([scan])
     wait_until(lambda: cause in get_states(gateway, scan)["hl7"]["cause"], 120)
-    wait_until(lambda: f"{cause}" in read_log(gateway) and f"receiver at 127.0.0.1:{receiver.port}" in read_log(gateway))
+    wait_until(
+        lambda: f"{cause}" in read_log(gateway) and f"receiver at 127.0.0.1:{receiver.port}" in read_log(gateway)
+    )
     wait_for_status(gateway, scan, "pacs", "delivered")
     receiver.create_response = lambda message: format_acknowledgement(get_control_id(message), "CA")
     gateway.send_request("/v1/reports/retry", b"")

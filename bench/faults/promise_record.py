@@ -77,7 +77,10 @@ def read_report(contents: bytes) -> Json:
     dataset, items = parse_report(contents)
     body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
     body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
-    body |= {"findings": read_findings(dataset), "is_out_of_range": items.get("Comment", "").startswith(OUT_OF_RANGE_COMMENT)}
+    body |= {
+        "findings": read_findings(dataset),
+        "is_out_of_range": items.get("Comment", "").startswith(OUT_OF_RANGE_COMMENT),
+    }
     if body["is_out_of_range"] and body["status"] == "failed":  # The report has no scores, but its request succeeded.
         body["status"] = "succeeded"
     body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}

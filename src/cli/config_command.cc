@@ -55,7 +55,8 @@ const std::map<std::string, Result<config::NodeConfig> (*)(const std::filesystem
     {"gateway", load_node_file<gateway::load_gateway_config>}};
 
 // Prints the fields if a peer fails, so that the others' outcomes are not lost.
-Status add_connection_fields(const gateway::DicomConfig& dicom, const ConfigOptions& options, nlohmann::ordered_json& fields) {
+Status add_connection_fields(const gateway::DicomConfig& dicom, const ConfigOptions& options,
+                             nlohmann::ordered_json& fields) {
   TWINFER_ASSIGN_OR_RETURN(const auto checks, gateway::check_connections(dicom));
   std::vector<std::string> failed_tables;
   for (const auto& [table_name, outcome] : checks) {
@@ -124,8 +125,12 @@ void add_config_command(CLI::App& parent) {
   check.add_flag("--json", options->prints_json, "Print one JSON object");
   check.add_flag("--allow-unknown-keys", options->allows_unknown_keys,
                  "Ignore unknown keys of the cluster file, as nodes and clients do");
-  CLI::Option* offline = check.add_flag("--offline", options->is_offline, "Do not test that a gateway's PACS answers queries");
-  check.add_flag("--connect", options->connects, "Also test each peer of a gateway, and print the SOP classes that it accepts")->excludes(offline);
+  CLI::Option* offline =
+      check.add_flag("--offline", options->is_offline, "Do not test that a gateway's PACS answers queries");
+  check
+      .add_flag("--connect", options->connects,
+                "Also test each peer of a gateway, and print the SOP classes that it accepts")
+      ->excludes(offline);
   check.footer(example);
   set_action(check, [options] { return run_check(*options); });
 

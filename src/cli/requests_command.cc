@@ -120,7 +120,8 @@ void print_request(const Json& request, const Operation& operation) {
   const Json& report = request.at("report");
   const Json destinations = request.value("destinations", Json::object());
   if (operation.changes_spool && report.value("may_be_in_pacs", false)) {
-    fmt::print("  its report was sent, so it may be in the PACS{}\n", destinations.empty() ? "" : " or another destination");
+    fmt::print("  its report was sent, so it may be in the PACS{}\n",
+               destinations.empty() ? "" : " or another destination");
   }
   if (request.contains("recheck")) {
     print_recheck(request.at("recheck"));

@@ -50,8 +50,8 @@ Result<InterfaceCertificates> InterfaceCertificates::load_files(const GatewayCon
                                identity::load_pem_file(files.peer_ca_certificate, identity::parse_certificates));
       // During a replacement the file holds the old CA and the new one.
       auto& expiry_time =
-          certificates
-              .expiry_times_[table + (table == "http" || table == "dicom" ? ".client_ca_certificate" : ".ca_certificate")];
+          certificates.expiry_times_[table + (table == "http" || table == "dicom" ? ".client_ca_certificate"
+                                                                                  : ".ca_certificate")];
       for (const identity::Certificate& authority : authorities) {
         expiry_time = std::max(expiry_time, identity::get_expiry_time(authority));
       }

@@ -51,7 +51,8 @@ inline constexpr std::string_view kPacsDestination = "pacs";
 struct DeliveryRoute {
   std::string destination{kPacsDestination};
   OverlayPolicy overlay_policy = OverlayPolicy::kAlways;
-  // Otherwise it does not take this sender's images, and gets only the correction of a request that it was selected for.
+  // Otherwise it does not take this sender's images, and gets only the correction of a request that it was selected
+  // for.
   bool is_selected = true;
 };
 

@@ -17,8 +17,9 @@ Result<SiteThresholds> resolve_site_thresholds(const SiteFindings& findings, con
   for (const auto& [label, options] : get_model_findings(findings, manifest.name)) {
     const auto index = uint32_t(std::ranges::find(manifest.labels, label) - manifest.labels.begin());
     if (index == manifest.labels.size()) {
-      return make_error(ErrorCode::kUnavailable, "[findings.{}.{}] names no label of the model, expected one of {:.400}",
-                        manifest.name, label, fmt::to_string(fmt::join(manifest.labels, ", ")));
+      return make_error(ErrorCode::kUnavailable,
+                        "[findings.{}.{}] names no label of the model, expected one of {:.400}", manifest.name, label,
+                        fmt::to_string(fmt::join(manifest.labels, ", ")));
     }
     if (options.threshold) {
       thresholds[index] = *options.threshold;

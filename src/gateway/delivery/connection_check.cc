@@ -31,8 +31,9 @@ Result<std::string> check_dicom_peer(const DicomConfig& dicom, const Peer& peer,
   for (const char* uid : std::span(uids).first(uids.size() - 1)) {
     names.insert(names.end(), is_accepted(uid) ? 1 : 0, get_class_name(uid));
   }
-  std::string description = fmt::format("{} {} C-ECHO, and accepts {}", peer.to_string(), has_echo ? "answers" : "has no",
-                                        names.empty() ? "no other class" : fmt::to_string(fmt::join(names, ", ")));
+  std::string description =
+      fmt::format("{} {} C-ECHO, and accepts {}", peer.to_string(), has_echo ? "answers" : "has no",
+                  names.empty() ? "no other class" : fmt::to_string(fmt::join(names, ", ")));
   bool lacks_output = false;
   for (const Destination& destination : dicom.destinations) {
     if (destination.table_name != peer.table_name) {
@@ -40,7 +41,8 @@ Result<std::string> check_dicom_peer(const DicomConfig& dicom, const Peer& peer,
     }
     if (destination.takes_reports && std::ranges::none_of(kReportClasses, is_accepted)) {
       lacks_output = true;
-      description += destination.kind == DestinationKind::kStudySummaries ? "; it gets no summary" : "; it gets no report";
+      description +=
+          destination.kind == DestinationKind::kStudySummaries ? "; it gets no summary" : "; it gets no report";
     }
     if (destination.overlay_policy != OverlayPolicy::kNever && !is_accepted(UID_SecondaryCaptureImageStorage)) {
       lacks_output = true;

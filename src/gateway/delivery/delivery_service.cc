@@ -27,14 +27,15 @@ Status DeliveryService::start_threads() {
     TWINFER_ASSIGN_OR_RETURN(const TlsLayers tls_layers, create_tls_layers(config_));
     rechecker_ =
         std::make_unique<ReportRechecker>(config_, tls_layers, spool_, access_log_, metrics_, recheck_lag_seconds_);
-    context_.reset(new DeliveryContext{
-        config_,
-        tls_layers,
-        spool_.get_database(),
-        spool_.get_reports(),
-        access_log_,
-        {metrics_, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay"},
-        std::bind_front(&ReportRechecker::open_report_association, rechecker_.get()), previews_});
+    context_.reset(
+        new DeliveryContext{config_,
+                            tls_layers,
+                            spool_.get_database(),
+                            spool_.get_reports(),
+                            access_log_,
+                            {metrics_, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay"},
+                            std::bind_front(&ReportRechecker::open_report_association, rechecker_.get()),
+                            previews_});
     for (const Destination& destination : config_.destinations) {
       senders_.push_back(std::make_unique<ReportSender>(*context_, destination, metrics_));
     }

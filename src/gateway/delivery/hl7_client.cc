@@ -52,7 +52,8 @@ class Hl7Client final : public DestinationClient {
     }
     WorklistPriority priority = compute_worklist_priority(findings, record);
     for (const StudyRequest& request : **start) {
-      priority = request.is_started ? std::max(priority, compute_worklist_priority(findings, request.record)) : priority;
+      priority =
+          request.is_started ? std::max(priority, compute_worklist_priority(findings, request.record)) : priority;
     }
     const std::string message = build_result_message(
         destination_.hl7_parties, get_model_findings(findings, record.version->manifest.name), record, image, priority);

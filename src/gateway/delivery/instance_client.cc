@@ -19,7 +19,8 @@ class InstanceClient final : public DestinationClient {
     const bool sends_overlay = has_overlay && pacs_client_.accepts_class(UID_SecondaryCaptureImageStorage);
     const char* report_class = destination_.takes_reports ? pacs_client_.find_report_class() : nullptr;
     if (report_class == nullptr && !sends_overlay && !report.is_report_stored) {
-      return Error{ErrorCode::kUnavailable, "the peer takes no structured report, and the request has no overlay for it"};
+      return Error{ErrorCode::kUnavailable,
+                   "the peer takes no structured report, and the request has no overlay for it"};
     }
     if (report_class != nullptr && !report.is_report_stored) {
       TWINFER_ASSIGN_OR_RETURN(const auto dataset, build_report(report.record, report.delivery_context,

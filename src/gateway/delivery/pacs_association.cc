@@ -79,7 +79,8 @@ Status PacsAssociation::open_association() {
     cause = fmt::format("it does not accept {}", fmt::join(names, " or "));
     abort_association();
   }
-  return is_open() ? Status() : make_error(ErrorCode::kUnavailable, "no association with {}: {}", peer_.to_string(), cause);
+  return is_open() ? Status()
+                   : make_error(ErrorCode::kUnavailable, "no association with {}: {}", peer_.to_string(), cause);
 }
 
 OFCondition PacsAssociation::request_association() {
@@ -97,8 +98,8 @@ OFCondition PacsAssociation::request_association() {
   std::vector<const char*> uids = classes_.required_uids;
   uids.insert(uids.end(), classes_.optional_uids.begin(), classes_.optional_uids.end());
   for (size_t index = 0; index < uids.size(); ++index) {
-    ASC_addPresentationContext(parameters, T_ASC_PresentationContextID(2 * index + 1), uids[index],
-                               syntaxes.data(), syntaxes.size());
+    ASC_addPresentationContext(parameters, T_ASC_PresentationContextID(2 * index + 1), uids[index], syntaxes.data(),
+                               syntaxes.size());
   }
   condition = set_numeric_addresses(parameters, peer_.address);
   const std::jthread timer = layer_.start_timer(std::chrono::seconds(kConnectionTimeoutS + kNegotiationTimeoutS));

@@ -19,8 +19,8 @@ using AssociationOpener = std::function<Status(PacsAssociation&)>;
 // The methods mean what those of PacsAssociation do, and refer to the association for storage.
 class PacsClient {
  public:
-  // `config` has a source PACS. A null `destination` stands for rejection notes to [dicom.reports]. For an HL7 receiver,
-  // the client only sends queries. `opener` is for the source PACS. The references outlive this object.
+  // `config` has a source PACS. A null `destination` stands for rejection notes to [dicom.reports]. For an HL7
+  // receiver, the client only sends queries. `opener` is for the source PACS. The references outlive this object.
   PacsClient(const DicomConfig& config, const Destination* destination, const TlsLayers& tls_layers,
              AssociationOpener opener = &PacsAssociation::open_association);
 

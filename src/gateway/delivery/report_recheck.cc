@@ -121,7 +121,8 @@ Status store_rejection_note(PacsClient& client, const imaging::DicomAttributes& 
                             std::span<const ResultInstance> instances) {
   std::vector<ResultInstance> references(instances.begin(), instances.end());
   for (ResultInstance& reference : references) {
-    if (const char* uid = client.find_report_class(); uid != nullptr && reference.sop_class_uid == UID_EnhancedSRStorage) {
+    if (const char* uid = client.find_report_class();
+        uid != nullptr && reference.sop_class_uid == UID_EnhancedSRStorage) {
       reference.sop_class_uid = uid;
     }
   }
@@ -174,7 +175,7 @@ Result<RecheckState> retract_instances(PacsClient& client, const RecheckedReques
 }
 
 Result<RecheckState> recheck_source_pacs(PacsClient& client, const RecheckedRequest& request,
-                                    const std::function<Status(const RecheckState&)>& prepare_note) {
+                                         const std::function<Status(const RecheckState&)>& prepare_note) {
   wire::ImageIdentifiers image = request.stored.origin().identifiers();
   TWINFER_ASSIGN_OR_RETURN(ImageVerdict verdict, query_image(client, image));
   const bool lacks_replacement = request.stored.recheck().may_have_note() && request.stored.superseding_id().empty();

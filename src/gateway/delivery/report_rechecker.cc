@@ -217,8 +217,7 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request) {
   }
   outcomes_.count_outcome(get_recheck_outcome_name(state));
   if (state.alert() != wire::RecheckState::ALERT_NONE && state.alert() != previous_alert) {
-    spdlog::error("the report of request {} needs an administrator: {}", request.id.to_hex(),
-                  state.alert_detail());
+    spdlog::error("the report of request {} needs an administrator: {}", request.id.to_hex(), state.alert_detail());
   }
   return store_recheck_state(database_, request, std::move(state));
 }

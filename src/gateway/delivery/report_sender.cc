@@ -28,9 +28,9 @@ std::chrono::seconds get_response_timeout(const LeasedReport& report) {
 }
 
 std::unique_ptr<DestinationClient> create_destination_client(DeliveryContext& context, const Destination& destination) {
-  return destination.kind == DestinationKind::kHl7Messages ? create_hl7_client(context, destination)
-: destination.kind == DestinationKind::kStudySummaries ? create_summary_client(context, destination)
-                                                           : create_instance_client(context, destination);
+  return destination.kind == DestinationKind::kHl7Messages      ? create_hl7_client(context, destination)
+         : destination.kind == DestinationKind::kStudySummaries ? create_summary_client(context, destination)
+                                                                : create_instance_client(context, destination);
 }
 
 }  // namespace
@@ -180,7 +180,8 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
     return [priority](const ReportFilter& filter) { return filter.lowest_priority >= priority; };
   };
   const size_t quarter = max_association_count_ / 4;
-  ReportFilter filter = {Priority::kUrgent, is_below(quarter, std::mem_fn(&ReportFilter::includes_retries)), destination_.name};
+  ReportFilter filter = {Priority::kUrgent, is_below(quarter, std::mem_fn(&ReportFilter::includes_retries)),
+                         destination_.name};
   if (is_below(max_association_count_ - max_association_count_ / 8, has_priority(Priority::kLive))) {
     filter.lowest_priority =
         is_below(quarter, has_priority(Priority::kBackfill)) ? Priority::kBackfill : Priority::kLive;
@@ -202,8 +203,9 @@ Status ReportSender::deliver_report(DestinationClient& client, const LeasedRepor
   const Result<ReportSubject> subject = parse_subject(report.record, report.delivery_context);
   std::unique_ptr<DcmDataset> study;
   if (subject.is_ok() && !report.skips_query) {
-    ImageVerdict verdict = verify_image(client.get_pacs_client(), subject->source, report.record.version->manifest.eligibility.views,
-                                        get_response_timeout(report));
+    ImageVerdict verdict =
+        verify_image(client.get_pacs_client(), subject->source, report.record.version->manifest.eligibility.views,
+                     get_response_timeout(report));
     if (verdict.state != ImageState::kPresent) {
       return defer_report(report, verdict);
     }
@@ -224,7 +226,8 @@ Status ReportSender::deliver_report(DestinationClient& client, const LeasedRepor
     const prometheus::Labels labels = {{"priority", get_name(record.priority)},
                                        {"model", record.version->manifest.name},
                                        {"destination", destination_.name}};
-    report_seconds_.Add(labels, get_bucket_boundaries_s()).Observe(to_seconds(get_wall_time() - record.acceptance_time));
+    report_seconds_.Add(labels, get_bucket_boundaries_s())
+        .Observe(to_seconds(get_wall_time() - record.acceptance_time));
     return queue_.mark_delivered(report);
   }
   spdlog::warn("attempt {} to deliver the report of request {} failed: {} ({})", report.refusal_count + 1,
@@ -239,7 +242,8 @@ Status ReportSender::defer_report(const LeasedReport& report, const ImageVerdict
   count_attempt(get_name(verdict.state));
   // An image that a modality also sends to the PACS is often absent at first.
   spdlog::log(verdict.state == ImageState::kAbsent ? spdlog::level::info : spdlog::level::warn,
-              "the report of request {} waits: {} (for {})", report.record.id.to_hex(), verdict.cause, destination_.name);
+              "the report of request {} waits: {} (for {})", report.record.id.to_hex(), verdict.cause,
+              destination_.name);
   return queue_.defer_report(report, verdict.cause, unverified_alert_delay_);
 }
 

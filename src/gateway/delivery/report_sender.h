@@ -1,12 +1,13 @@
-// Delivers the reports of one destination. The spool's ReportQueue orders them and keeps each one's retry delay. A report
-// may arrive twice, always with the same SOP instance UID or control ID.
+// Delivers the reports of one destination. The spool's ReportQueue orders them and keeps each one's retry delay. A
+// report may arrive twice, always with the same SOP instance UID or control ID.
 //
 // Each attempt first queries the PACS, and stores nothing unless the study has the image and is under the image's
 // patient only. See journal/pacs-query.md.
 //
-// Each worker thread has at most one association, or connection to an HL7 receiver. One association serves while it keeps up. Another is opened whenever
-// all have been busy for a moment, so a report that the PACS does not answer delays no other. No report waits for a
-// further association, since the PACS may allow only one. See journal/report-delivery.md.
+// Each worker thread has at most one association, or connection to an HL7 receiver. One association serves while it
+// keeps up. Another is opened whenever all have been busy for a moment, so a report that the PACS does not answer
+// delays no other. No report waits for a further association, since the PACS may allow only one. See
+// journal/report-delivery.md.
 #pragma once
 
 #include <prometheus/histogram.h>

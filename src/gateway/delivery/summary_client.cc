@@ -40,10 +40,12 @@ class SummaryClient final : public DestinationClient {
     const Result<bool> is_current =
         start_summary(context_.database, report, *state, *summary, get_summary_reference(*summary));
     if (!is_current.is_ok() || !*is_current) {
-      return is_current.is_ok() ? postpone_report(report, kChangedStudyDelay) : check_queue_status(is_current.get_error());
+      return is_current.is_ok() ? postpone_report(report, kChangedStudyDelay)
+                                : check_queue_status(is_current.get_error());
     }
     std::vector<RequestId> ids;
-    std::ranges::transform(summary->requests, std::back_inserter(ids), [](const auto& entry) { return entry.record.id; });
+    std::ranges::transform(summary->requests, std::back_inserter(ids),
+                           [](const auto& entry) { return entry.record.id; });
     record_access("send_report", ids);
     TWINFER_RETURN_IF_ERROR(pacs_client_.store_instance(*dataset, confirmed.response_timeout));
     record_access("deliver_report", ids);
@@ -61,13 +63,15 @@ class SummaryClient final : public DestinationClient {
   // A request without a delivery context has had its view confirmed.
   ImageVerdict verify_request(const SummarizedRequest& request, std::chrono::seconds timeout) {
     const Result<imaging::DicomAttributes> image = decode_delivery_context(request.delivery_context);
-    return image.is_ok() ? verify_image(pacs_client_, *image, request.record.version->manifest.eligibility.views, timeout)
-                         : verify_image(pacs_client_, request.image, timeout);
+    return image.is_ok()
+               ? verify_image(pacs_client_, *image, request.record.version->manifest.eligibility.views, timeout)
+               : verify_image(pacs_client_, request.image, timeout);
   }
 
   // Fails if a query does.
   Result<StudySummary> remove_unconfirmed_images(const ConfirmedReport& confirmed, const StudySummary& study) {
-    StudySummary summary = {.omitted_count = study.omitted_count, .predecessor_references = study.predecessor_references};
+    StudySummary summary = {.omitted_count = study.omitted_count,
+                            .predecessor_references = study.predecessor_references};
     for (const SummarizedRequest& request : study.requests) {
       const ImageVerdict verdict = request.record.id == confirmed.report.record.id
                                        ? ImageVerdict{ImageState::kPresent}
@@ -79,9 +83,10 @@ class SummaryClient final : public DestinationClient {
       summary.omitted_count += verdict.state == ImageState::kPresent ? 0 : 1;
     }
     for (const ExcludedImage& image : study.excluded_images) {
-      TWINFER_ASSIGN_OR_RETURN(const bool is_present,
-                               has_instance(pacs_client_, {confirmed.image.study_instance_uid, "", image.sop_instance_uid},
-                                            confirmed.response_timeout));
+      TWINFER_ASSIGN_OR_RETURN(
+          const bool is_present,
+          has_instance(pacs_client_, {confirmed.image.study_instance_uid, "", image.sop_instance_uid},
+                       confirmed.response_timeout));
       summary.excluded_images.insert(summary.excluded_images.end(), is_present ? 1 : 0, image);
       summary.omitted_count += is_present ? 0 : 1;
     }

@@ -143,8 +143,9 @@ class Association {
         condition.bad()) {
       // DCMTK prints the first byte in hexadecimal, and a TLS handshake starts with 0x16.
       const bool is_tls = std::string_view(condition.text()).ends_with("PDU type: 16");
-      spdlog::info("a DICOM connection from {} made no valid association request: {}", connection_.peer_address,
-                   is_tls ? "it has started TLS, which needs dicom.certificate and dicom.private_key" : condition.text());
+      spdlog::info(
+          "a DICOM connection from {} made no valid association request: {}", connection_.peer_address,
+          is_tls ? "it has started TLS, which needs dicom.certificate and dicom.private_key" : condition.text());
       return "failed";
     }
     if (!admit_peer(connection_.peer_address)) {

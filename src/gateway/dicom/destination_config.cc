@@ -96,8 +96,9 @@ void read_destination_tables(std::vector<config::TableReader> tables, DicomConfi
     config::TableReader& table = tables[index];
     Destination destination = {read_peer(table, fmt::format("dicom.destinations[{}]", index)), table.read_name("name")};
     if (!names.insert(destination.name).second || index >= kMaxDestinationCount) {
-      table.report_error("name", fmt::format("expected at most {} destinations with distinct names other than {} and hl7",
-                                             kMaxDestinationCount, kPacsDestination));
+      table.report_error("name",
+                         fmt::format("expected at most {} destinations with distinct names other than {} and hl7",
+                                     kMaxDestinationCount, kPacsDestination));
     }
     destination.max_connection_count = 4;
     add_dicom_destination(table, std::move(destination), dicom);

@@ -103,7 +103,8 @@ ReportStatus explain_undelivered_report(const ReportColumns& report, bool is_pen
 ReportStatus explain_absent_report(const wire::SpooledRequest& stored, const wire::Delivery& delivery) {
   switch (delivery.outcome()) {
     case wire::REPORT_OUTCOME_DELIVERED:
-      return {"delivered", delivery.destination() == kPacsDestination ? "the PACS confirmed it" : "the peer confirmed it"};
+      return {"delivered",
+              delivery.destination() == kPacsDestination ? "the PACS confirmed it" : "the peer confirmed it"};
     case wire::REPORT_OUTCOME_DROPPED:
       return {"dropped", "a client dropped it; see the access log"};
     case wire::REPORT_OUTCOME_SUPERSEDED:
@@ -214,7 +215,7 @@ Json describe_recheck(const wire::RecheckState& state) {
   const auto convert_uids = [](const auto& uids) { return std::vector<std::string>(uids.begin(), uids.end()); };
   const char* alert = state.alert() == wire::RecheckState::ALERT_IMAGE_ABSENT      ? "image_absent"
                       : state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED ? "report_rejected"
-                      : state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED ? "copy_orphaned"
+                      : state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED   ? "copy_orphaned"
                                                                                    : "several_patients";
   return {{"is_orphaned", state.is_orphaned()},
           {"alert", state.alert() == wire::RecheckState::ALERT_NONE ? Json() : Json(alert)},

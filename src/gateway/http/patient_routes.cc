@@ -75,7 +75,8 @@ Result<HttpResponse> handle_search(const RouteContext& context, HttpRequest& req
 Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches_to_change(context, request, "cancel"));
   matches.exclusions.clear();
-  std::erase_if(matches.requests, [](const FoundRequest& match) { return !match.is_pending() && match.reports.empty(); });
+  std::erase_if(matches.requests,
+                [](const FoundRequest& match) { return !match.is_pending() && match.reports.empty(); });
   return apply_change(context, request, "cancel", matches, [&] {
     return cancel_requests(context.spool.get_database(), matches,
                            make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", request.caller.name));

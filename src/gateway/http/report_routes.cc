@@ -55,10 +55,10 @@ Result<HttpResponse> list_reports(const RouteContext& context, HttpRequest& requ
   AccessEvent event = {"list_reports"};
   for (const ReportSummary& report : reports) {
     if (event.request_ids.empty() || event.request_ids.back() != report.request_id) {
- event.request_ids.push_back(report.request_id);
-}
+      event.request_ids.push_back(report.request_id);
+    }
     descriptions.push_back({{"request_id", report.request_id.to_hex()},
-{"destination", report.destination},
+                            {"destination", report.destination},
                             {"priority", get_name(report.priority)},
                             {"refusal_count", report.refusal_count},
                             {"is_overdue", report.is_overdue},

@@ -223,7 +223,6 @@ Status RequestService::prepare_request(const Submission& submission, const Input
   }
   TWINFER_ASSIGN_OR_RETURN(request.site_thresholds,
                            resolve_site_thresholds(options_.findings, request.record.version->manifest));
-  request.record.version = apply_site_thresholds(request.record.version, request.site_thresholds);
   TWINFER_RETURN_IF_ERROR(decode_input(request));
   request.origin.set_intake_us(int64_t(to_microseconds(loop_.get_time() - start_time)));
   return {};
@@ -298,7 +297,10 @@ client::VersionResult RequestService::resolve_model(const std::string& name, std
       return make_draining_error();
     }
   }
-  return result.get();
+  TWINFER_ASSIGN_OR_RETURN(const auto version, result.get());
+  // prepare_request() reports an error of the tables, so that the model's metadata stays readable.
+  const Result<SiteThresholds> thresholds = resolve_site_thresholds(options_.findings, version->manifest);
+  return apply_site_thresholds(version, thresholds.is_ok() ? *thresholds : SiteThresholds());
 }
 
 std::shared_ptr<void> RequestService::watch_request(RequestId id, EndCallback on_ended) {

@@ -37,10 +37,11 @@ struct Submission {
   // Its scope is the interface and the model name. See gateway/reconciliation/decision.h.
   ResendIdentity identity;
   std::optional<Receipt> receipt;
-  // With these two, the ended request of a model with routes enters the ReportQueue, and does not expire while it is there.
+  // With these two, the ended request of a model with routes enters the ReportQueue, and does not expire while it is
+  // there.
   std::string delivery_context;
   std::map<std::string, std::vector<DeliveryRoute>> routes;  // By model name.
-  std::optional<Duration> timeout;                       // Absent: the configured timeout of the priority.
+  std::optional<Duration> timeout;                           // Absent: the configured timeout of the priority.
   Caller caller;
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.
   wire::ImageIdentifiers identifiers;
@@ -76,6 +77,7 @@ class RequestService {
   // See render_result_on_file().
   Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
                                      const Claimant& claimant);
+  // With the site's thresholds.
   Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
                                                                    std::optional<ModelVersionId> version_id);
 

@@ -104,7 +104,8 @@ void Telemetry::record_skipped_image(std::span<const Result<Acceptance>> accepta
   const auto find_cause = [](const Result<Acceptance>& acceptance) {
     return acceptance.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(acceptance.get_error());
   };
-  if (!acceptances.empty() && std::ranges::all_of(acceptances, [&](const auto& entry) { return find_cause(entry).has_value(); })) {
+  if (!acceptances.empty() &&
+      std::ranges::all_of(acceptances, [&](const auto& entry) { return find_cause(entry).has_value(); })) {
     const auto index = size_t(find_cause(acceptances[0]).value_or(imaging::IneligibilityCause()));
     skipped_instances_.Add({{"cause", imaging::kIneligibilityCauseNames[index]}}).Increment();
   }

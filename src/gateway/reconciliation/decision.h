@@ -67,7 +67,7 @@ struct SubmissionEvent : ImageEvent {
   // During a restore, a sender may replay an image before its correction: kPossibleReplay, or kCancelledImage if an
   // earlier report of it was cancelled.
   std::optional<HoldCause> replay_cause;
-  bool may_precede_refusal = false;  // A refused version of the image may be later.
+  bool may_precede_refusal = false;    // A refused version of the image may be later.
   std::set<std::string> destinations;  // With `needs_report`. An equal request must have a report for each.
 };
 

@@ -42,7 +42,8 @@ class ContentWriter {
     check_condition(tree_.getCurrentContentItem().setTemplateIdentification(identifier, "DCMR"));
   }
 
-  void add_text(const DSRCodedEntryValue& name, const std::string& text, Relationship relationship = DSRTypes::RT_contains) {
+  void add_text(const DSRCodedEntryValue& name, const std::string& text,
+                Relationship relationship = DSRTypes::RT_contains) {
     needs_utf8_ |= !imaging::is_ascii(text);
     check_condition(add_item(DSRTypes::VT_Text, name, relationship).setStringValue(text, /*check=*/OFFalse));
     tree_.goUp();

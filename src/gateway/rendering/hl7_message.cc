@@ -81,11 +81,12 @@ std::string convert_person_name(const std::string& name) {
 std::string format_patient_segment(const imaging::DicomAttributes& image) {
   const bool has_sex = image.patient_sex == "M" || image.patient_sex == "F" || image.patient_sex == "O";
   return format_segment(
-      "PID", {{1, "1"},
-              {3, image.patient_id.empty() ? "" : join_components({image.patient_id, "", "", image.issuer_of_patient_id})},
-              {5, convert_person_name(image.patient_name)},
-              {7, is_hl7_date(image.patient_birth_date) ? image.patient_birth_date : ""},
-              {8, has_sex ? image.patient_sex : ""}});
+      "PID",
+      {{1, "1"},
+       {3, image.patient_id.empty() ? "" : join_components({image.patient_id, "", "", image.issuer_of_patient_id})},
+       {5, convert_person_name(image.patient_name)},
+       {7, is_hl7_date(image.patient_birth_date) ? image.patient_birth_date : ""},
+       {8, has_sex ? image.patient_sex : ""}});
 }
 
 std::string format_observation_time(const imaging::DicomAttributes& image) {
@@ -229,7 +230,8 @@ Result<Acknowledgement> parse_acknowledgement(std::string_view message) {
       acknowledgement.code = fields[1];
       acknowledgement.control_id = fields[2];
     } else if (const std::string code = fields[3].substr(0, fields[3].find(message[4]));
-               fields[0] == "ERR" && code.size() <= kMaxErrorCodeLength && std::ranges::all_of(code, absl::ascii_isdigit)) {
+               fields[0] == "ERR" && code.size() <= kMaxErrorCodeLength &&
+               std::ranges::all_of(code, absl::ascii_isdigit)) {
       acknowledgement.error_code = code;
     }
   }

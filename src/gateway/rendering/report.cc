@@ -44,7 +44,8 @@ void close_measurement_group(const ReportSubject& subject, ContentWriter& writer
   writer.close_container();
 }
 
-void write_score(const model::Manifest& manifest, const model::Prediction& prediction, size_t index, ContentWriter& writer) {
+void write_score(const model::Manifest& manifest, const model::Prediction& prediction, size_t index,
+                 ContentWriter& writer) {
   writer.add_number({"score", kPrivateCodingScheme, "Score"}, prediction.scores[index]);
   if (const std::optional<bool> is_positive = prediction.findings[index]) {
     writer.add_number({"threshold", kPrivateCodingScheme, "Threshold"}, manifest.thresholds[index].value_or(0));
@@ -79,7 +80,8 @@ std::string write_measurements(const RequestRecord& record, const ReportSubject&
   for (const size_t index : model::rank_labels(manifest, prediction)) {
     open_measurement_group(manifest.labels[index], index, subject, writer);
     write_score(manifest, prediction, index, writer);
-    positive_labels.insert(positive_labels.end(), prediction.findings[index].value_or(false) ? 1 : 0, manifest.labels[index]);
+    positive_labels.insert(positive_labels.end(), prediction.findings[index].value_or(false) ? 1 : 0,
+                           manifest.labels[index]);
     close_measurement_group(subject, writer);
   }
   for (size_t index = manifest.labels.size(); const model::HeatMap& mask : prediction.masks) {
@@ -157,10 +159,10 @@ Status write_document_header(const ResultInstance& instance, const char* series_
 std::string get_summary_identity(const StudySummary& summary) {
   std::string identity = fmt::format("summary {}", summary.omitted_count);
   for (const SummarizedRequest& request : summary.requests) {
-    identity += "\\" + request.record.id.to_hex();
+    identity += fmt::format("\\{}", request.record.id.to_hex());
   }
   for (const ExcludedImage& image : summary.excluded_images) {
-    identity += "\\" + image.sop_instance_uid;
+    identity += fmt::format("\\{}", image.sop_instance_uid);
   }
   return identity;
 }
@@ -189,7 +191,8 @@ std::string write_highest_scores(const StudySummary& summary, ContentWriter& wri
         model::compute_prediction(manifest, std::span(record.logits_fixed_point).first(manifest.labels.size()));
     has_thresholds |= model::has_thresholds(manifest);
     for (size_t index = 0; index < manifest.labels.size(); ++index) {
-      const Candidate candidate = {{prediction.findings[index].value_or(false), prediction.scores[index]}, request_index, index};
+      const Candidate candidate = {
+          {prediction.findings[index].value_or(false), prediction.scores[index]}, request_index, index};
       Candidate& best = candidates.try_emplace(manifest.labels[index], candidate).first->second;
       best = candidate.rank > best.rank ? candidate : best;
     }
@@ -216,7 +219,8 @@ std::string write_highest_scores(const StudySummary& summary, ContentWriter& wri
   return format_impression(positive_labels, has_thresholds);
 }
 
-OFCondition write_summary_content(const StudySummary& summary, const model::ModelVersion& version, DcmDataset& dataset) {
+OFCondition write_summary_content(const StudySummary& summary, const model::ModelVersion& version,
+                                  DcmDataset& dataset) {
   std::vector<ExcludedImage> unscored_images;
   for (const SummarizedRequest& request : summary.requests) {
     if (std::string cause = describe_missing_scores(request.record); !cause.empty()) {
@@ -237,11 +241,13 @@ OFCondition write_summary_content(const StudySummary& summary, const model::Mode
     writer.add_text({"intended-use", kPrivateCodingScheme, "Intended Use"}, version.manifest.intended_use);
   }
   for (const auto& [uid, cause] : unscored_images) {
-    writer.add_text({"unscored", kPrivateCodingScheme, "Unscored Image"}, imaging::decode_utf8_or_latin1(uid + ": " + cause));
+    writer.add_text({"unscored", kPrivateCodingScheme, "Unscored Image"},
+                    imaging::decode_utf8_or_latin1(uid + ": " + cause));
   }
   if (summary.omitted_count > 0) {
     writer.add_text(CODE_DCM_Comment, fmt::format("Omitted images, whose reports are held or which the PACS does not "
-                                                  "confirm in this study: {}", summary.omitted_count));
+                                                  "confirm in this study: {}",
+                                                  summary.omitted_count));
   }
   write_impression(write_highest_scores(summary, writer), writer);
   return writer.write_content(dataset);
@@ -257,8 +263,9 @@ std::string get_summary_reference(const StudySummary& summary) {
 
 Result<std::unique_ptr<DcmDataset>> build_study_summary(const StudySummary& summary, const DicomAttributes& source,
                                                         const char* sop_class_uid) {
-  const RequestRecord& last_record =
-      std::ranges::max_element(summary.requests, {}, [](const auto& request) { return request.record.end_time; })->record;
+  const RequestRecord& last_record = std::ranges::max_element(summary.requests, {}, [](const auto& request) {
+                                       return request.record.end_time;
+                                     })->record;
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(last_record, source, *dataset));
   ResultInstance instance = derive_summary_instance(summary);
@@ -276,7 +283,8 @@ Result<std::unique_ptr<DcmDataset>> build_study_summary(const StudySummary& summ
   std::vector<std::string> predecessors(summary.predecessor_references.begin(), summary.predecessor_references.end());
   std::erase(predecessors, get_summary_reference(summary));
   for (const OFCondition& condition :
-       {evidence.write(*dataset), write_references(DCM_PredecessorDocumentsSequence, sop_class_uid, predecessors, *dataset),
+       {evidence.write(*dataset),
+        write_references(DCM_PredecessorDocumentsSequence, sop_class_uid, predecessors, *dataset),
         write_summary_content(summary, *last_record.version, *dataset)}) {
     if (condition.bad()) {
       return make_error(ErrorCode::kInvalidArgument, "cannot build the summary: {}", condition.text());
@@ -295,7 +303,8 @@ std::string get_report_reference(const RequestRecord& record, std::string_view d
 }
 
 Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, std::string_view delivery_context,
-                                                 const std::vector<std::string>& predecessor_references, const char* sop_class_uid) {
+                                                 const std::vector<std::string>& predecessor_references,
+                                                 const char* sop_class_uid) {
   TWINFER_ASSIGN_OR_RETURN(const ReportSubject subject, parse_subject(record, delivery_context));
   const DicomAttributes& source = subject.source;
   auto dataset = std::make_unique<DcmDataset>();
@@ -304,7 +313,8 @@ Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, st
   const std::string description = record.state == RequestState::kFailed
                                       ? "Model failure: no scores"
                                       : fmt::format("Model scores: {:.48}", record.version->manifest.name);
-  TWINFER_RETURN_IF_ERROR(write_document_header({sop_class_uid, report.series_instance_uid, report.sop_instance_uid}, "9001", description, *dataset));
+  TWINFER_RETURN_IF_ERROR(write_document_header({sop_class_uid, report.series_instance_uid, report.sop_instance_uid},
+                                                "9001", description, *dataset));
   const std::string evidence =
       format_reference(source.study_instance_uid, source.series_instance_uid, source.sop_instance_uid);
   for (const OFCondition& condition :

@@ -10,18 +10,21 @@
 namespace twinfer::gateway {
 
 // The SOP classes that can hold a report, in the order of preference. Basic Text SR has no numbers.
-inline constexpr std::array kReportClasses = {UID_EnhancedSRStorage, UID_ComprehensiveSRStorage, UID_Comprehensive3DSRStorage};
+inline constexpr std::array kReportClasses = {UID_EnhancedSRStorage, UID_ComprehensiveSRStorage,
+                                              UID_Comprehensive3DSRStorage};
 
 // An SR (TID 1500) in the image's study, with the result or the failure. Equal arguments give an equal one.
 // The SOP instance UID depends only on the request id, and no UID reveals a result.
 Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, std::string_view delivery_context,
-                                                 const std::vector<std::string>& predecessor_references, const char* sop_class_uid = kReportClasses[0]);
+                                                 const std::vector<std::string>& predecessor_references,
+                                                 const char* sop_class_uid = kReportClasses[0]);
 // That report's UIDs, for a report that supersedes it. Empty if the report cannot be built.
 std::string get_report_reference(const RequestRecord& record, std::string_view delivery_context);
 
-// An SR like a report, with each label's highest score and the unscored images. `summary` has a request, and `source` is
-// one of its images. The SOP instance UID depends on which images it covers, and on no result.
-Result<std::unique_ptr<DcmDataset>> build_study_summary(const StudySummary& summary, const imaging::DicomAttributes& source,
+// An SR like a report, with each label's highest score and the unscored images. `summary` has a request, and `source`
+// is one of its images. The SOP instance UID depends on which images it covers, and on no result.
+Result<std::unique_ptr<DcmDataset>> build_study_summary(const StudySummary& summary,
+                                                        const imaging::DicomAttributes& source,
                                                         const char* sop_class_uid);
 std::string get_summary_reference(const StudySummary& summary);
 

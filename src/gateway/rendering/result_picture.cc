@@ -233,7 +233,8 @@ OverlayContents describe_overlay(const RequestRecord& record) {
 }
 
 Result<std::shared_ptr<const imaging::TextPanel>> prepare_text_panel(const model::ModelVersion& version) {
-  using Entry = std::pair<std::pair<ModelVersionId, std::vector<std::optional<double>>>, std::shared_ptr<const imaging::TextPanel>>;
+  using Entry = std::pair<std::pair<ModelVersionId, std::vector<std::optional<double>>>,
+                          std::shared_ptr<const imaging::TextPanel>>;
   const Entry::first_type key = {version.id, version.manifest.thresholds};  // A site may have its own thresholds.
   static std::mutex mutex;
   static std::list<Entry> entries;  // The most recently used one is first.

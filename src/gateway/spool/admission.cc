@@ -155,10 +155,12 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
       double(used_bytes) + double(transaction.get_connection().read_available_bytes().value_or(UINT64_MAX));
   const auto priority = Priority(contents.stored.priority());
   const double limit_bytes = std::min(double(option_bytes), volume_bytes) * kCapacityFractions[size_t(priority)];
-  int64_t free_bytes = int64_t(limit_bytes) - used_bytes -
-                       int64_t(is_result_budget ? kRowOverheadBytes + get_result_bytes(contents.version)
-                                                : contents.encoded_input.size() + contents.delivery_context.size() * size_t(contents.stored.deliveries_size()) +
-                                                      contents.preview.size());
+  int64_t free_bytes =
+      int64_t(limit_bytes) - used_bytes -
+      int64_t(is_result_budget ? kRowOverheadBytes + get_result_bytes(contents.version)
+                               : contents.encoded_input.size() +
+                                     contents.delivery_context.size() * size_t(contents.stored.deliveries_size()) +
+                                     contents.preview.size());
   const QueueKey own_key = get_queue_key(transaction, contents.stored);
   int64_t version_bytes = 0;
   int64_t sender_bytes = 0;

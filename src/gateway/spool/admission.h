@@ -28,7 +28,7 @@ struct NewRequest {
   std::string sender;
   std::string delivery_context;
   std::vector<DeliveryRoute> routes = {{}};  // With a delivery context.
-  SiteThresholds site_thresholds;  // The version of `record` has them.
+  SiteThresholds site_thresholds;            // The version of `record` has them.
 
   ResendKey resend_key;
   wire::RequestOrigin origin;

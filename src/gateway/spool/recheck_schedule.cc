@@ -71,7 +71,8 @@ void send_pass_query(Transaction& transaction, const RecheckPass& pass, const Re
     transaction.send_query(rows, "SELECT id FROM requests WHERE id > ?1 ORDER BY id LIMIT ?2",
                            {after_id, kRecheckBatchSize});
   } else if (pass.kind == PassKind::kSentReports) {
-    transaction.send_query(rows, "SELECT DISTINCT request_id FROM reports WHERE request_id > ?1 ORDER BY request_id LIMIT ?2",
+    transaction.send_query(rows,
+                           "SELECT DISTINCT request_id FROM reports WHERE request_id > ?1 ORDER BY request_id LIMIT ?2",
                            {after_id, kRecheckBatchSize});
   } else {
     const RecheckMark mark = pass.kind == PassKind::kMisfiled ? RecheckMark::kMisfiled : RecheckMark::kUnchecked;

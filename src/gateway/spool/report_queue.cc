@@ -49,9 +49,10 @@ std::string find_due_report(Transaction& transaction, const ReportFilter& filter
         lane, lane + 1, transaction.get_claim_condition("request_id"));
   }
   const auto get_bound = [&](uint64_t lane) { return get_min_due_us(transaction, lane); };
-  const std::vector<std::string> ids = transaction.query_ids(
-      fmt::format("SELECT coalesce({}NULL)", selections),
-      {get_bound(0), get_bound(1), get_bound(2), get_bound(3), get_bound(4), get_bound(5), transaction.get_clock_us(), filter.destination});
+  const std::vector<std::string> ids =
+      transaction.query_ids(fmt::format("SELECT coalesce({}NULL)", selections),
+                            {get_bound(0), get_bound(1), get_bound(2), get_bound(3), get_bound(4), get_bound(5),
+                             transaction.get_clock_us(), filter.destination});
   return ids.empty() ? "" : ids[0];
 }
 
@@ -290,8 +291,9 @@ Status ReportQueue::defer_report(const LeasedReport& report, std::string_view ca
         delivery.set_deferral_count(delivery.deferral_count() + 1);
         const uint64_t alert_time_us = delivery.first_deferral_us() + to_microseconds(alert_delay);
         const bool is_overdue = now_us >= alert_time_us;
-        const uint64_t due_us = std::min(compute_retry_time_us(transaction, kMinDeferralDelay, delivery.deferral_count()),
-                                         is_overdue ? kNeverUs : alert_time_us);
+        const uint64_t due_us =
+            std::min(compute_retry_time_us(transaction, kMinDeferralDelay, delivery.deferral_count()),
+                     is_overdue ? kNeverUs : alert_time_us);
         schedule_retry(columns, row.stored.value().skips_query() ? now_us : due_us,
                        fmt::format("{}{}", is_overdue ? kOverduePrefix : "", cause));
       });
@@ -322,8 +324,8 @@ Result<std::vector<ReportSummary>> ReportQueue::list_reports(uint32_t min_refusa
       const uint64_t now_us = transaction.get_clock_us();
       const uint64_t due_us = row[5].integer != 0 ? now_us : std::max(row[4].integer, now_us);
       if (id.is_ok()) {
-        summaries.push_back({*id, row[7].bytes, QueueKey{row[1].integer / 2}.get_priority(), uint32_t(row[2].integer), row[3].bytes,
-                             row[6].integer != 0});
+        summaries.push_back({*id, row[7].bytes, QueueKey{row[1].integer / 2}.get_priority(), uint32_t(row[2].integer),
+                             row[3].bytes, row[6].integer != 0});
       }
       if (id.is_ok() && due_us - now_us <= to_microseconds(kMaxRetryDelay)) {
         summaries.back().retry_delay = std::chrono::microseconds(due_us - now_us);
@@ -341,10 +343,10 @@ Result<std::map<std::string, Backlog>> ReportQueue::count_backlogs() {
          transaction.query_rows("SELECT destination, count(lane) FROM reports GROUP BY destination")) {
       backlogs[row[0].bytes].report_count = row[1].integer;
     }
-    for (const SqlRow& row : transaction.query_rows(
-             fmt::format("SELECT destination, count(*) FROM reports WHERE {} GROUP BY destination",
-                         get_overdue_condition()),
-             {kOverduePrefix})) {
+    for (const SqlRow& row :
+         transaction.query_rows(fmt::format("SELECT destination, count(*) FROM reports WHERE {} GROUP BY destination",
+                                            get_overdue_condition()),
+                                {kOverduePrefix})) {
       overdue_count += backlogs[row[0].bytes].overdue_count = row[1].integer;
     }
     overdue_count_ = overdue_count;
@@ -511,9 +513,9 @@ void repair_report_schedules(Transaction& transaction) {
   for (RequestRow& row : lock_rows(transaction, {ids.begin(), ids.end()})) {
     for (auto& [destination, report] : row.reports) {
       // Another destination's report of the request may be leased or delayed.
-      if (report.lane && (*report.lane >= kLaneCount ||
-                          int64_t(report.due_us) < int64_t(get_min_due_us(transaction, *report.lane)) ||
-                          (report.due_us > max_due_us && report.refusal_count < ReportQueue::kMaxRefusalCount))) {
+      if (report.lane &&
+          (*report.lane >= kLaneCount || int64_t(report.due_us) < int64_t(get_min_due_us(transaction, *report.lane)) ||
+           (report.due_us > max_due_us && report.refusal_count < ReportQueue::kMaxRefusalCount))) {
         report.lane = get_lane(Priority::kLive, true);
         schedule_retry(report, 0, report.last_error);
       }

@@ -131,7 +131,7 @@ class ReportQueue {
 
   // Returns whether the lease was valid, and otherwise changes nothing.
   Result<bool> change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report,
- const std::vector<std::string>& lock_subjects = {});
+                                    const std::vector<std::string>& lock_subjects = {});
   // Also stores `outage` in wire::SpoolState::report_outages.
   Status end_attempt(const LeasedReport& report, std::string_view outage, const LeasedReportChange& change_report);
 

@@ -238,7 +238,7 @@ std::optional<HoldCause> RequestRow::get_hold_cause() const {
 
 ReportState RequestRow::get_report_state() const {
   if (!reports.empty()) {
-    return get_hold_cause()              ? ReportState::kHeld
+    return get_hold_cause()               ? ReportState::kHeld
            : reports.begin()->second.lane ? ReportState::kQueued
                                           : ReportState::kWaiting;
   }
@@ -398,7 +398,7 @@ std::vector<std::optional<std::string>> load_inputs(Transaction& transaction, st
 std::string load_preview(Transaction& transaction, const RequestRow& row) {
   for (const SqlRow& values :
        row.preview_bytes != 0 ? transaction.query_rows("SELECT preview FROM previews WHERE request_id = ?1", {row.id})
-                       : SqlRows()) {
+                              : SqlRows()) {
     if (std::optional<std::string> preview = transaction.get_key().open_value("previews", row.id, values[0].bytes)) {
       return *std::move(preview);
     }

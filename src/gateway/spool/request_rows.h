@@ -63,7 +63,7 @@ struct RequestRow : RowValues {
   std::optional<std::string> delivery_context;  // Absent without a report, or if it is damaged.
   // As last loaded or saved.
   RowValues saved;
-  int64_t record_bytes = 0;  // 0 if damage has removed the row of the table `requests`.
+  int64_t record_bytes = 0;                      // 0 if damage has removed the row of the table `requests`.
   std::map<std::string, int64_t> context_bytes;  // By destination, of the rows that are saved.
   int64_t preview_bytes = 0;
 

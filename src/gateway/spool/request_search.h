@@ -35,7 +35,7 @@ struct SearchResult {
   std::map<std::string, wire::Exclusion> exclusions;  // By id.
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
   std::map<std::string, std::string> report_outages;  // By destination.
-  uint64_t clock_us = 0;  // Of the search.
+  uint64_t clock_us = 0;                              // Of the search.
   // The ERASED_SELECTION of each searched form, which an erasure adds. Empty if a request id is selected.
   std::vector<wire::Tombstone> selection_tombstones;
   // Other patients' requests with a match's study, SOP instance UID or input. Those may be the right patients, so they

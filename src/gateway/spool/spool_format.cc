@@ -27,6 +27,12 @@ Result<storage::SqliteDatabase> open_database(const std::filesystem::path& path)
   if (!error) {
     std::filesystem::permissions(path.parent_path(), perms::owner_all, error);
   }
+  // Only the owner can change the mode, and the top of a volume may belong to root. Every file in it is private.
+  if (std::error_code ignored;
+      error == std::errc::operation_not_permitted &&
+      (std::filesystem::status(path.parent_path(), ignored).permissions() & perms::others_write) == perms::none) {
+    error.clear();
+  }
   if (error) {
     return make_error(ErrorCode::kIoFailure, "cannot create a private data directory: {}", error.message());
   }

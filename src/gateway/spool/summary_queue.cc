@@ -74,7 +74,8 @@ StudyState load_study_state(Transaction& transaction, const LeasedReport& report
     state.fingerprint += reference;
   }
   // A step back of the database's clock must not delay the summary.
-  state.quiet_time = std::chrono::abs(std::chrono::microseconds(transaction.get_state().database_time_us() - arrival_time_us));
+  state.quiet_time =
+      std::chrono::abs(std::chrono::microseconds(transaction.get_state().database_time_us() - arrival_time_us));
   return state;
 }
 
@@ -87,33 +88,34 @@ Result<StudyState> read_study_state(SpoolDatabase& database, const LeasedReport&
 
 Result<bool> start_summary(SpoolDatabase& database, const LeasedReport& report, const StudyState& state,
                            const StudySummary& summary, const std::string& reference) {
-  return database.run_concurrent({report.destination + report.study_uid}, [&](Transaction& transaction) -> Result<bool> {
-    std::vector<RequestRow> rows = lock_rows(transaction, list_covered_ids(summary));
-    const auto own_row = std::ranges::find(rows, report.lease->id, &RequestRow::id);
-    if (own_row == rows.end() || !own_row->reports.contains(report.destination)) {
-      return false;
-    }
-    const ReportColumns& columns = own_row->reports.at(report.destination);
-    const StudyState current = load_study_state(transaction, report);
-    if (!transaction.is_lease_valid(report.lease, columns.lease_token, columns.due_us) || current.is_being_sent ||
-        current.fingerprint != state.fingerprint) {
-      return false;
-    }
-    for (RequestRow& row : rows) {  // The fingerprint shows that each has its record and its delivery.
-      wire::Delivery& delivery = *find_delivery(row.stored.value(), report.destination);
-      if (std::ranges::count(delivery.summary_references(), reference) == 0) {
-        delivery.add_summary_references(reference);
-      }
-      delivery.set_start_token(report.lease->token);
-      delivery.clear_deferral_count();
-      if (const Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
- record.is_ok() && row.delivery_context) {  // Marks the request as sent.
- row.stored->set_report_reference(get_report_reference(*record, *row.delivery_context));
-}
-      save_row(transaction, row);
-    }
-    return true;
-  });
+  return database.run_concurrent(
+      {report.destination + report.study_uid}, [&](Transaction& transaction) -> Result<bool> {
+        std::vector<RequestRow> rows = lock_rows(transaction, list_covered_ids(summary));
+        const auto own_row = std::ranges::find(rows, report.lease->id, &RequestRow::id);
+        if (own_row == rows.end() || !own_row->reports.contains(report.destination)) {
+          return false;
+        }
+        const ReportColumns& columns = own_row->reports.at(report.destination);
+        const StudyState current = load_study_state(transaction, report);
+        if (!transaction.is_lease_valid(report.lease, columns.lease_token, columns.due_us) || current.is_being_sent ||
+            current.fingerprint != state.fingerprint) {
+          return false;
+        }
+        for (RequestRow& row : rows) {  // The fingerprint shows that each has its record and its delivery.
+          wire::Delivery& delivery = *find_delivery(row.stored.value(), report.destination);
+          if (std::ranges::count(delivery.summary_references(), reference) == 0) {
+            delivery.add_summary_references(reference);
+          }
+          delivery.set_start_token(report.lease->token);
+          delivery.clear_deferral_count();
+          if (const Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
+              record.is_ok() && row.delivery_context) {  // Marks the request as sent.
+            row.stored->set_report_reference(get_report_reference(*record, *row.delivery_context));
+          }
+          save_row(transaction, row);
+        }
+        return true;
+      });
 }
 
 Status end_covered_reports(SpoolDatabase& database, const LeasedReport& report, const StudySummary& summary) {

@@ -140,19 +140,28 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_AccessionNumber, &DicomAttributes::accession_number, true},
       {DCM_ReferringPhysicianName, &DicomAttributes::referring_physician_name, true},
       {DCM_TimezoneOffsetFromUTC, &DicomAttributes::timezone_offset, true},
-{DCM_SeriesNumber, &DicomAttributes::series_number, false, true},
-{DCM_InstanceNumber, &DicomAttributes::instance_number, false, true},
-{DCM_StationName, &DicomAttributes::station_name, false, true},
-{DCM_ManufacturerModelName, &DicomAttributes::device_model_name, false, true},
-{DCM_UniversalEntityID, &DicomAttributes::patient_issuer_uid, false, true, false, DCM_IssuerOfPatientIDQualifiersSequence},
-{DCM_UniversalEntityIDType, &DicomAttributes::patient_issuer_uid_type, false, true, false, DCM_IssuerOfPatientIDQualifiersSequence},
-{DCM_LocalNamespaceEntityID, &DicomAttributes::accession_issuer_name, false, true, true, DCM_IssuerOfAccessionNumberSequence},
-{DCM_UniversalEntityID, &DicomAttributes::accession_issuer_uid, false, true, true, DCM_IssuerOfAccessionNumberSequence},
-{DCM_UniversalEntityIDType, &DicomAttributes::accession_issuer_uid_type, false, true, true, DCM_IssuerOfAccessionNumberSequence},
-{DCM_RequestedProcedureID, &DicomAttributes::requested_procedure_id, false, true, true, DCM_RequestAttributesSequence},
-{DCM_RequestedProcedureDescription, &DicomAttributes::requested_procedure_description, false, true, true, DCM_RequestAttributesSequence},
-{DCM_PlacerOrderNumberImagingServiceRequest, &DicomAttributes::placer_order_number, false, true, true, DCM_RequestAttributesSequence},
-{DCM_FillerOrderNumberImagingServiceRequest, &DicomAttributes::filler_order_number, false, true, true, DCM_RequestAttributesSequence}};
+      {DCM_SeriesNumber, &DicomAttributes::series_number, false, true},
+      {DCM_InstanceNumber, &DicomAttributes::instance_number, false, true},
+      {DCM_StationName, &DicomAttributes::station_name, false, true},
+      {DCM_ManufacturerModelName, &DicomAttributes::device_model_name, false, true},
+      {DCM_UniversalEntityID, &DicomAttributes::patient_issuer_uid, false, true, false,
+       DCM_IssuerOfPatientIDQualifiersSequence},
+      {DCM_UniversalEntityIDType, &DicomAttributes::patient_issuer_uid_type, false, true, false,
+       DCM_IssuerOfPatientIDQualifiersSequence},
+      {DCM_LocalNamespaceEntityID, &DicomAttributes::accession_issuer_name, false, true, true,
+       DCM_IssuerOfAccessionNumberSequence},
+      {DCM_UniversalEntityID, &DicomAttributes::accession_issuer_uid, false, true, true,
+       DCM_IssuerOfAccessionNumberSequence},
+      {DCM_UniversalEntityIDType, &DicomAttributes::accession_issuer_uid_type, false, true, true,
+       DCM_IssuerOfAccessionNumberSequence},
+      {DCM_RequestedProcedureID, &DicomAttributes::requested_procedure_id, false, true, true,
+       DCM_RequestAttributesSequence},
+      {DCM_RequestedProcedureDescription, &DicomAttributes::requested_procedure_description, false, true, true,
+       DCM_RequestAttributesSequence},
+      {DCM_PlacerOrderNumberImagingServiceRequest, &DicomAttributes::placer_order_number, false, true, true,
+       DCM_RequestAttributesSequence},
+      {DCM_FillerOrderNumberImagingServiceRequest, &DicomAttributes::filler_order_number, false, true, true,
+       DCM_RequestAttributesSequence}};
   return fields;
 }
 
@@ -169,8 +178,9 @@ DicomAttributes read_attribute_fields(DcmItem& dataset) {
   for (const AttributeField& field : get_attribute_fields()) {
     const bool is_copied_text =
         field.is_shared_by_study && DcmTag(field.tag).getVR().isAffectedBySpecificCharacterSet();
-    attributes.*field.member =
-        field.is_optional ? read_optional_field(dataset, field) : is_copied_text ? get_verbatim_string(dataset, field.tag) : read_field(dataset, field.tag);
+    attributes.*field.member = field.is_optional ? read_optional_field(dataset, field)
+                               : is_copied_text  ? get_verbatim_string(dataset, field.tag)
+                                                 : read_field(dataset, field.tag);
   }
   return attributes;
 }
@@ -193,8 +203,8 @@ std::string serialize_dicom_attributes(const DicomAttributes& attributes) {
   for (const AttributeField& field : get_attribute_fields()) {
     const std::string& value = attributes.*field.member;
     if (!field.is_optional || !value.empty()) {
-values[get_field_key(field)] = nlohmann::json::binary({value.begin(), value.end()});
-}
+      values[get_field_key(field)] = nlohmann::json::binary({value.begin(), value.end()});
+    }
   }
   std::string serialized;
   nlohmann::json::to_cbor({{"format", kSerializationFormat}, {"values", values}}, serialized);
