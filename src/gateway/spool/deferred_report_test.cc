@@ -33,7 +33,7 @@ TEST_F(DeferredReportTest, DelayDoublesAndTheReportIsOverdueAfterAnHourButNeverG
     EXPECT_TRUE(delay >= max_delay * 3 / 4 - 1ms || age + delay == 1h) << count;
     EXPECT_EQ(summary.refusal_count, 0);
     EXPECT_EQ(summary.is_overdue, age >= 1h);
-    EXPECT_EQ(reports.count_backlogs()->at("pacs").overdue_count, size_t(age >= 1h));
+    EXPECT_EQ((*reports.count_backlogs())["pacs"].overdue_count, size_t(age >= 1h));
     EXPECT_EQ(reports.list_reports(0, std::nullopt, 1, /*is_overdue_required=*/true)->size(), size_t(age >= 1h));
     advance_clock(delay);
     age += delay;
@@ -42,7 +42,7 @@ TEST_F(DeferredReportTest, DelayDoublesAndTheReportIsOverdueAfterAnHourButNeverG
   EXPECT_EQ(spool_->run_maintenance()->refused_count, 0);
   EXPECT_FALSE(claim_report({.includes_retries = false}));
   ASSERT_TRUE(reports.mark_delivered(claim_report().value()).is_ok());
-  EXPECT_EQ(reports.count_backlogs()->at("pacs").overdue_count, 0);
+  EXPECT_EQ((*reports.count_backlogs())["pacs"].overdue_count, 0);
 }
 
 TEST_F(DeferredReportTest, ConfirmationEndsASeriesOfDeferrals) {
