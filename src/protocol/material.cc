@@ -37,21 +37,13 @@ void ChunkChecksums::check_chunk(size_t chunk_index, const Buffer& chunk) {
   }
 }
 
-void ChunkStore::allocate_chunks(std::span<const size_t> byte_counts) {
-  for (size_t index = 0; index < chunks_.size(); ++index) {
-    if (chunks_[index].empty()) {
-      chunks_[index] = Buffer(byte_counts[index]);
-    }
-  }
-}
-
 MutableBytes ChunkStore::get_piece(const Material& material, ring::Range piece) {
   const size_t bytes_per_block = material.bytes_per_block[role_];
   if (bytes_per_block == 0) {
     return {};
   }
   TWINFER_CHECK(piece.begin < piece.end && piece.end <= material.block_count);
-  const MutableBytes chunk = chunks_[material.first_chunk_index + piece.begin / material.blocks_per_chunk];
+  const MutableBytes chunk = chunks_[material.get_chunk_index(piece.begin)];
   const size_t byte_offset = piece.begin % material.blocks_per_chunk * bytes_per_block;
   const size_t byte_count = piece.get_size() * bytes_per_block;
   TWINFER_CHECK(byte_offset + byte_count <= chunk.size());
@@ -63,7 +55,7 @@ void ChunkStore::consume_piece(const Material& material, ring::Range piece) {
   if (byte_count == 0) {
     return;
   }
-  const size_t chunk_index = material.first_chunk_index + piece.begin / material.blocks_per_chunk;
+  const size_t chunk_index = material.get_chunk_index(piece.begin);
   const size_t chunk_byte_count = chunks_[chunk_index].size();
   if ((consumed_byte_counts_[chunk_index] += byte_count) == chunk_byte_count) {
     if (checksums_ != nullptr) {

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
-#include <numeric>
 #include <vector>
 
 #include "base/buffer.h"
@@ -38,6 +37,7 @@ struct Material {
   size_t block_count = 0;
   ByRole<size_t> bytes_per_block{};  // 0 for a role that has no chunks.
 
+  size_t get_chunk_index(size_t block_index) const { return first_chunk_index + block_index / blocks_per_chunk; }
   size_t get_piece_block_count() const { return std::min(blocks_per_chunk, kMaxPieceBlockCount); }
 };
 
@@ -45,16 +45,17 @@ struct Material {
 Material append_material(ByRole<std::vector<size_t>>& chunk_byte_counts, size_t block_count,
                          ByRole<size_t> bytes_per_block);
 
-// Finds a bit that flips between a chunk's arrival and its last use.
+// Finds a bit that flips between a chunk's write or arrival and its last use.
 class ChunkChecksums {
  public:
+  explicit ChunkChecksums(std::vector<uint64_t> checksums = {}) : checksums_(std::move(checksums)) {}
+
   // Computes the checksums of those of `chunks` that have none yet.
   void add_chunks(std::span<const Buffer> chunks);
   // Thread-safe.
   void check_chunk(size_t chunk_index, const Buffer& chunk);
   bool has_mismatch() const { return has_mismatch_; }
   uint64_t get_last_checksum() const { return checksums_.back(); }
-  uint64_t compute_sum() const { return std::reduce(checksums_.begin(), checksums_.end()); }
 
  private:
   std::vector<uint64_t> checksums_;
@@ -66,8 +67,8 @@ class ChunkStore {
  public:
   // With `checksums`, each chunk is checked before it is wiped.
   ChunkStore(Role role, std::vector<Buffer> chunks, std::shared_ptr<ChunkChecksums> checksums = nullptr)
-      : role_(role),
-        chunks_(std::move(chunks)),
+      : chunks_(std::move(chunks)),
+        role_(role),
         consumed_byte_counts_(chunks_.size()),
         checksums_(std::move(checksums)) {}
 
@@ -76,15 +77,14 @@ class ChunkStore {
   // Declares the last use of `piece`. A chunk is wiped after the last use of all its pieces.
   void consume_piece(const Material& material, ring::Range piece);
 
-  // Allocates the chunks that are empty. Requires that none is wiped yet. Other chunks may be in use.
-  void allocate_chunks(std::span<const size_t> byte_counts);
-
   std::span<const Buffer> get_chunks() const { return chunks_; }
   std::vector<Buffer> release_chunks() && { return std::move(chunks_); }
 
+ protected:
+  std::vector<Buffer> chunks_;
+
  private:
   Role role_;
-  std::vector<Buffer> chunks_;
   std::vector<std::atomic<size_t>> consumed_byte_counts_;
   std::shared_ptr<ChunkChecksums> checksums_;
 };

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/check.h"
+#include "protocol/draft_chunks.h"
 #include "protocol/ot_gates/halves.h"
 #include "protocol/tensor_store.h"
 #include "protocol/triples/triple_draft.h"
@@ -48,8 +49,8 @@ std::array<std::vector<size_t>, 2> list_triple_chunk_sizes(const PairBundleLayou
 
 // Packs `values`, which start at the material's block `first_block_index`. The last block is padded with zeros.
 template <ring::RingWord Word>
-void pack_values(std::span<const Word> values, unsigned bit_count, ChunkStore& chunks, const Material& material,
-                 size_t first_block_index, ring::ChecksumBalance& checksum) {
+void pack_values(std::span<const Word> values, unsigned bit_count, DraftChunks& chunks, const Material& material,
+                 size_t first_block_index) {
   const ring::Range blocks{first_block_index, first_block_index + count_blocks(values.size())};
   TWINFER_CHECK(values.size() % ring::kBlockElementCount == 0 || blocks.end == material.block_count);
   visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
@@ -58,7 +59,7 @@ void pack_values(std::span<const Word> values, unsigned bit_count, ChunkStore& c
     const std::span<const Word> rest = values.subspan(get_block_elements(relative_piece).begin);
     std::fill(std::copy_n(rest.begin(), std::min(rest.size(), padded.size()), padded.begin()), padded.end(), 0);
     ring::pack_bits(padded, bit_count, chunks.get_piece(material, piece));
-    checksum.add_values(chunks.get_piece(material, piece));
+    chunks.add_piece(material, piece);
   });
 }
 
@@ -92,12 +93,15 @@ size_t PairBundleLayout::count_triple_bytes(Role role) const {
 }
 
 struct BundleDraft::State {
+  // One thread stores about this many consecutive OT blocks.
+  static constexpr size_t kBlocksPerGroup = 512;
+
   // The OT blocks of one record and direction, in the order of the record's blocks and then of its slots.
   struct OtRange {
     ring::Range indexes;
     std::vector<const OtSlot*> slots;
     Material pads;
-    ChunkStore* chunks = nullptr;
+    DraftChunks* chunks = nullptr;
   };
 
   struct Direction {
@@ -116,8 +120,8 @@ struct BundleDraft::State {
   State(std::shared_ptr<const PairBundleLayout> bundle_layout, Role own_role)
       : layout(std::move(bundle_layout)),
         role(own_role),
-        chunks(role, std::vector<Buffer>(layout->chunk_byte_counts[role].size())),
-        guard_chunks(role, std::vector<Buffer>(layout->guard_chunk_byte_counts[role].size())) {
+        chunks(role, layout->chunk_byte_counts[role].size()),
+        guard_chunks(role, layout->guard_chunk_byte_counts[role].size()) {
     const std::array<std::vector<size_t>, 2> byte_counts = list_triple_chunk_sizes(*layout, role);
     chunks.allocate_chunks(byte_counts[0]);
     guard_chunks.allocate_chunks(byte_counts[1]);
@@ -150,11 +154,11 @@ struct BundleDraft::State {
     }
     for (const TripleRecord& triple : layout->triples) {
       add_ot_ranges(triple.ots, guard_chunks);
-      triples.emplace_back(triple, role, chunks, guard_chunks, checksum);
+      triples.emplace_back(triple, role, chunks, guard_chunks);
     }
   }
 
-  void add_ot_ranges(const PadRecord& record, ChunkStore& store) {
+  void add_ot_ranges(const PadRecord& record, DraftChunks& store) {
     for (const Role receiver_role : kRoles) {
       Direction& direction = directions[receiver_role];
       const size_t first_index = direction.is_stored.size();
@@ -171,6 +175,7 @@ struct BundleDraft::State {
   struct OtLocation {
     const OtSlot& slot;
     MutableBytes planes;
+    ring::ChecksumBalance& balance;
   };
 
   OtLocation locate_ot_block(Role receiver_role, size_t ot_block_index) const {
@@ -183,21 +188,22 @@ struct BundleDraft::State {
     const size_t index = ot_block_index - range->indexes.begin;
     const size_t block_index = index / range->slots.size();
     return {*range->slots[index % range->slots.size()],
-            range->chunks->get_piece(range->pads, {block_index, block_index + 1})};
+            range->chunks->get_piece(range->pads, {block_index, block_index + 1}),
+            range->chunks->get_balance(range->pads, block_index, ot_block_index / kBlocksPerGroup)};
   }
 
   // Calls `store(slot, planes)` for the location of an OT block. It returns the checksum of what it has written.
   template <typename Store>
   void store_ot_block(Role receiver_role, size_t ot_block_index, const Store& store) {
-    const auto [slot, planes] = locate_ot_block(receiver_role, ot_block_index);
+    const auto [slot, planes, balance] = locate_ot_block(receiver_role, ot_block_index);
     TWINFER_CHECK(!std::exchange(directions[receiver_role].is_stored[ot_block_index], 1));
-    pad_checksums[ot_block_index / kBlocksPerGroup % pad_checksums.size()].add_checksum(store(slot, planes));
+    balance.add_checksum(store(slot, planes));
   }
 
   template <ring::RingWord Word>
   void store_mask(size_t opening_index, size_t first_element_index, std::span<const Word> mask) {
     const OpeningRecord& opening = layout->openings[opening_index];
-    pack_values(mask, opening.ring_bits, chunks, opening.mask, get_block_index(first_element_index), checksum);
+    pack_values(mask, opening.ring_bits, chunks, opening.mask, get_block_index(first_element_index));
     missing_block_count -= count_blocks(mask.size());
   }
 
@@ -207,9 +213,9 @@ struct BundleDraft::State {
     TWINFER_CHECK(share.size() == guard_bits.size());
     const ProductRecord& product = layout->get_product(weight_layer);
     TWINFER_CHECK(!product.sum_layer);
-    pack_values(share, product.ring_bits, chunks, product.share, get_block_index(first_element_index), checksum);
+    pack_values(share, product.ring_bits, chunks, product.share, get_block_index(first_element_index));
     if (product.guard_bits) {
-      pack_values(guard_bits, 1, chunks, *product.guard_bits, get_block_index(first_element_index), checksum);
+      pack_values(guard_bits, 1, chunks, *product.guard_bits, get_block_index(first_element_index));
     }
     for (const GuardRecord& guard :
          std::span(std::ranges::lower_bound(layout->guards, weight_layer, {}, &GuardRecord::weight_layer),
@@ -220,7 +226,7 @@ struct BundleDraft::State {
       const size_t end = std::min(elements.end, first_element_index + guard_bits.size());
       if (begin < end) {
         pack_values(guard_bits.subspan(begin - first_element_index, end - begin), 1, guard_chunks, guard.guard_bits,
-                    get_block_index(begin - elements.begin), checksum);
+                    get_block_index(begin - elements.begin));
       }
     }
     missing_block_count -= count_blocks(share.size());
@@ -237,24 +243,20 @@ struct BundleDraft::State {
         const std::span<Word> addend = words[1].get_blocks(piece);
         join_halves(select_units(halves, relative_piece, half_count * ring::kBlockElementCount), addend);
         ring::unpack_bits(chunks.get_piece(product.share, piece), product.ring_bits, share);
-        checksum.subtract_values(chunks.get_piece(product.share, piece));
+        chunks.subtract_piece(product.share, piece);
         ring::multiply_add(addend, 1, share);
         ring::pack_bits(share, product.ring_bits, chunks.get_piece(product.share, piece));
-        checksum.add_values(chunks.get_piece(product.share, piece));
+        chunks.add_piece(product.share, piece);
       });
     });
   }
 
   std::shared_ptr<const PairBundleLayout> layout;
   Role role;
-  ChunkStore chunks;
-  ChunkStore guard_chunks;
-  // Threads store distant blocks, so each mostly has a cache line of its own. accept_pads() adds them to `checksum`.
-  static constexpr size_t kBlocksPerGroup = 512;
-  struct alignas(64) PadChecksum : ring::ChecksumBalance {};
-  std::array<PadChecksum, 64> pad_checksums;
-  ring::ChecksumBalance checksum;  // Of both stores and the guard gates' states.
-  ByRole<Direction> directions;    // By receiver.
+  DraftChunks chunks;
+  DraftChunks guard_chunks;
+  ring::ChecksumBalance state_checksum;  // Of the guard gates' states.
+  ByRole<Direction> directions;          // By receiver.
   std::vector<Guard> guards;
   bool has_allocated_pads = false;
   std::deque<TripleDraft> triples;
@@ -283,7 +285,7 @@ size_t BundleDraft::get_pad_word_count(Role receiver_role, size_t ot_block_index
 }
 
 size_t BundleDraft::prefetch_ot_block(Role receiver_role, size_t ot_block_index) const {
-  const auto [slot, planes] = state_->locate_ot_block(receiver_role, ot_block_index);
+  const auto [slot, planes, balance] = state_->locate_ot_block(receiver_role, ot_block_index);
   slot.prefetch_planes(receiver_role == get_role(), planes);
   return slot.get_pad_word_count();
 }
@@ -304,9 +306,6 @@ void BundleDraft::accept_pads() {
   TWINFER_CHECK(state_->has_allocated_pads);
   for (const State::Direction& direction : state_->directions) {
     TWINFER_CHECK(std::ranges::count(direction.is_stored, 0) == 0);
-  }
-  for (const ring::ChecksumBalance& pad_checksum : state_->pad_checksums) {
-    state_->checksum.add_checksum(pad_checksum.get_balance());
   }
   state_->has_checked_pads = true;
 }
@@ -332,8 +331,7 @@ void BundleDraft::store_wide_product(uint32_t weight_layer, size_t first_element
 void BundleDraft::store_matrix_mask(size_t matrix_index, TriplePart part, size_t first_element_index,
                                     std::span<const uint64_t> mask) {
   const MatrixRecord& matrix = get_layout().matrices[matrix_index];
-  pack_values(mask, matrix.layout.ring_bits, state_->chunks, matrix.masks[part], get_block_index(first_element_index),
-              state_->checksum);
+  pack_values(mask, matrix.layout.ring_bits, state_->chunks, matrix.masks[part], get_block_index(first_element_index));
   state_->missing_block_count -= count_blocks(mask.size());
 }
 
@@ -352,7 +350,7 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
   for (uint8_t& next_round_index : select_units(std::span(guard.next_round_indexes), blocks, 1)) {
     TWINFER_CHECK(std::exchange(next_round_index, round_index + 2) == round_index);
   }
-  ChunkStore& guard_chunks = state_->guard_chunks;
+  DraftChunks& guard_chunks = state_->guard_chunks;
   visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
     PieceWords guard_bits;
     PieceHalves product;
@@ -360,17 +358,17 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
     tile.pads = guard_chunks.get_piece(record.ots.pads, piece);
     if (round_index == side) {
       ring::unpack_bits(guard_chunks.get_piece(record.guard_bits, piece), 1, guard_bits.get_blocks(piece));
-      state_->checksum.subtract_values(guard_chunks.get_piece(record.guard_bits, piece));
+      guard_chunks.subtract_piece(record.guard_bits, piece);
       guard_chunks.consume_piece(record.guard_bits, piece);
       tile.input = guard_bits.get_blocks(piece);
     }
     if (round_index == gate.get_last_round_index(side)) {
       tile.output = product.get_blocks(piece, gate.count_output_halves());
     }
-    state_->checksum.update_state(tile.state, round_index == side, !tile.output.empty(),
-                                  [&] { gate.evaluate_round(side, round_index, tile); });
+    state_->state_checksum.update_state(tile.state, round_index == side, !tile.output.empty(),
+                                        [&] { gate.evaluate_round(side, round_index, tile); });
     if (!tile.output.empty()) {
-      state_->checksum.subtract_values(tile.pads);
+      guard_chunks.subtract_piece(record.ots.pads, piece);
       guard_chunks.consume_piece(record.ots.pads, piece);
       state_->add_to_product(get_layout().get_product(record.weight_layer), record.first_block_index + piece.begin,
                              tile.output);
@@ -385,12 +383,10 @@ void BundleDraft::run_triple_round(size_t triple_index, size_t round_index, size
   state_->triples[triple_index].run_round(round_index, unit_index, received, message);
 }
 
-void BundleDraft::compute_checksums(ChunkChecksums& checksums) const {
-  checksums.add_chunks(state_->chunks.get_chunks());
-}
-
-bool BundleDraft::matches_checksums(const ChunkChecksums& checksums) const {
-  return checksums.compute_sum() == state_->checksum.get_balance();
+std::shared_ptr<ChunkChecksums> BundleDraft::collect_checksums() const {
+  const bool is_intact = state_->state_checksum.get_balance() == 0 &&
+                         std::ranges::all_of(state_->guard_chunks.list_checksums(), std::logical_not());
+  return is_intact ? std::make_shared<ChunkChecksums>(state_->chunks.list_checksums()) : nullptr;
 }
 
 std::vector<Buffer> BundleDraft::release_chunks() && {

@@ -160,10 +160,9 @@ class BundleDraft {
   void run_triple_round(size_t triple_index, size_t round_index, size_t unit_index, Bytes received,
                         MutableBytes message);
 
-  // Requires that no job writes to the draft any more.
-  void compute_checksums(ChunkChecksums& checksums) const;
-  // Whether the result of compute_checksums() shows the values as they were stored.
-  bool matches_checksums(const ChunkChecksums& checksums) const;
+  // BundleHalf::checksums, of the values as they were stored. Null if a guard chunk or a guard gate's state had changed
+  // in memory at its last use. Requires what release_chunks() does.
+  std::shared_ptr<ChunkChecksums> collect_checksums() const;
   // BundleHalf::chunks. Requires that every block is stored, that every guard bit is removed, and that every triple is
   // complete.
   std::vector<Buffer> release_chunks() &&;

@@ -5,13 +5,11 @@
 
 namespace twinfer::protocol {
 
-TripleDraft::TripleDraft(const TripleRecord& record, Role role, ChunkStore& chunks, ChunkStore& ot_chunks,
-                         ring::ChecksumBalance& checksum)
+TripleDraft::TripleDraft(const TripleRecord& record, Role role, DraftChunks& chunks, DraftChunks& ot_chunks)
     : record_(record),
       role_(role),
       chunks_(chunks),
       ot_chunks_(ot_chunks),
-      checksum_(checksum),
       next_round_indexes_(record.exchange->get_unit_count()),
       remaining_unit_count_(next_round_indexes_.size()) {}
 
@@ -24,7 +22,7 @@ void TripleDraft::run_round(size_t round_index, size_t unit_index, Bytes receive
   record_.exchange->read_unit(role_, unit_index, *this, received);
   if (--remaining_unit_count_ == 0) {
     for (size_t block = 0; block < record_.ots.pads.block_count; ++block) {
-      checksum_.subtract_values(get_ot_block(block));
+      ot_chunks_.subtract_piece(record_.ots.pads, {block, block + 1});
       ot_chunks_.consume_piece(record_.ots.pads, {block, block + 1});
     }
   }
@@ -39,7 +37,7 @@ void TripleDraft::store_blocks(TriplePart part, size_t first_block_index, std::s
     const size_t block = first_block_index + index;
     const MutableBytes packed = chunks_.get_piece(record_.parts[part], {block, block + 1});
     ring::pack_bits(select_units(words, {index, index + 1}, ring::kBlockElementCount), record_.ring_bits, packed);
-    checksum_.add_values(packed);
+    chunks_.add_piece(record_.parts[part], {block, block + 1});
   }
 }
 
@@ -50,7 +48,7 @@ void TripleDraft::add_to_share(size_t first_block_index, std::span<const uint64_
     const Bytes packed = chunks_.get_piece(record_.parts[kProductShare], {block, block + 1});
     ring::unpack_bits(packed, record_.ring_bits,
                       select_units(std::span(sums), {index, index + 1}, ring::kBlockElementCount));
-    checksum_.subtract_values(packed);
+    chunks_.subtract_piece(record_.parts[kProductShare], {block, block + 1});
   }
   ring::multiply_add(words, 1, sums);
   store_blocks(kProductShare, first_block_index, sums);

@@ -4,16 +4,15 @@
 #include <atomic>
 #include <functional>
 
+#include "protocol/draft_chunks.h"
 #include "protocol/pair_bundle.h"
-#include "ring/checksum_balance.h"
 
 namespace twinfer::protocol {
 
 // Calls for different units may run concurrently. The arguments outlive the object.
 class TripleDraft final : private TripleStore {
  public:
-  TripleDraft(const TripleRecord& record, Role role, ChunkStore& chunks, ChunkStore& ot_chunks,
-              ring::ChecksumBalance& checksum);
+  TripleDraft(const TripleRecord& record, Role role, DraftChunks& chunks, DraftChunks& ot_chunks);
 
   // Round 0 writes the unit's message, and round 1 reads the partner's. The record's last call wipes its OTs. Aborts if
   // a round runs twice.
@@ -27,9 +26,8 @@ class TripleDraft final : private TripleStore {
 
   const TripleRecord& record_;
   Role role_;
-  ChunkStore& chunks_;
-  ChunkStore& ot_chunks_;
-  ring::ChecksumBalance& checksum_;
+  DraftChunks& chunks_;
+  DraftChunks& ot_chunks_;
   std::vector<uint8_t> next_round_indexes_;  // By unit.
   std::atomic<size_t> remaining_unit_count_;
 };

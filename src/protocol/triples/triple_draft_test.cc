@@ -33,23 +33,22 @@ TEST_F(TripleDraftTest, NoTripleRoundRunsTwiceOrOnUncheckedOts) {
 
 TEST_F(TripleDraftTest, LastTripleRoundErasesTheOts) {
   const auto allocate_chunks = [](const std::vector<size_t>& byte_counts) {
-    std::vector<Buffer> chunks;
-    chunks.reserve(byte_counts.size());
-    for (const size_t byte_count : byte_counts) {
-      std::ranges::fill(chunks.emplace_back(byte_count), 0);
+    DraftChunks chunks(kRole0, byte_counts.size());
+    chunks.allocate_chunks(byte_counts);
+    for (const Buffer& chunk : chunks.get_chunks()) {
+      std::ranges::fill(const_cast<Buffer&>(chunk), 0);
     }
-    return ChunkStore(kRole0, std::move(chunks));
+    return chunks;
   };
   const PairBundleLayout& layout = *plan_->pair_bundle;
-  ChunkStore chunks = allocate_chunks(layout.chunk_byte_counts[kRole0]);
-  ChunkStore ot_chunks = allocate_chunks(layout.guard_chunk_byte_counts[kRole0]);
-  ring::ChecksumBalance checksum;
+  DraftChunks chunks = allocate_chunks(layout.chunk_byte_counts[kRole0]);
+  DraftChunks ot_chunks = allocate_chunks(layout.guard_chunk_byte_counts[kRole0]);
   ASSERT_FALSE(layout.triples.empty());
   for (const TripleRecord& record : layout.triples) {
     const std::span<const Buffer> ots = ot_chunks.get_chunks().subspan(
         record.ots.pads.first_chunk_index,
         ring::divide_rounding_up(record.ots.pads.block_count, record.ots.pads.blocks_per_chunk));
-    TripleDraft draft(record, kRole0, chunks, ot_chunks, checksum);
+    TripleDraft draft(record, kRole0, chunks, ot_chunks);
     for (size_t unit_index = 0; unit_index < record.exchange->get_unit_count(); ++unit_index) {
       EXPECT_TRUE(std::ranges::none_of(ots, &Buffer::empty));
       std::vector<uint8_t> message(record.exchange->get_message_bytes(kRole0, unit_index));

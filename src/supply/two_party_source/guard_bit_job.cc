@@ -78,15 +78,7 @@ Status GuardBitJob::run_task(const pipeline::JobTask& task, Bytes received, Muta
   } else {
     draft_->run_guard_round(unit.record_index, task.stage_index, unit.blocks, received, message);
   }
-  if (++finished_task_count_ == description_.tasks.size()) {
-    draft_->compute_checksums(*checksums_);
-  }
   return {};
-}
-
-std::shared_ptr<protocol::ChunkChecksums> GuardBitJob::get_checksums() const {
-  draft_->compute_checksums(*checksums_);  // A job may have no task.
-  return checksums_;
 }
 
 }  // namespace twinfer::supply

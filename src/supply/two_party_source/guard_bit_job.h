@@ -4,7 +4,6 @@
 // The exchanges of the Products' triples have the same requirements, so they are further tasks of this job.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -23,8 +22,6 @@ class GuardBitJob final : public pipeline::Job {
   const pipeline::JobDescription& get_description() const override { return description_; }
   // Never fails, because every received bit is valid.
   Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
-  // Of the finished draft, once every task has run. The last task computes them, so that the event loop need not.
-  std::shared_ptr<protocol::ChunkChecksums> get_checksums() const;
 
   // Consecutive blocks of one guard record, or one unit of a triple's exchange.
   struct Unit {
@@ -37,8 +34,6 @@ class GuardBitJob final : public pipeline::Job {
   std::shared_ptr<protocol::BundleDraft> draft_;
   std::vector<Unit> units_;
   pipeline::JobDescription description_;
-  std::atomic<size_t> finished_task_count_ = 0;
-  std::shared_ptr<protocol::ChunkChecksums> checksums_ = std::make_shared<protocol::ChunkChecksums>();
 };
 
 }  // namespace twinfer::supply

@@ -59,8 +59,13 @@ class MatrixPair {
     GuardBitJob first_guard(drafts[0]);
     GuardBitJob second_guard(drafts[1]);
     run_jobs(first_guard, second_guard);
-    EXPECT_TRUE(drafts[0]->matches_checksums(*first_guard.get_checksums()));
-    return {std::move(*drafts[0]).release_chunks(), std::move(*drafts[1]).release_chunks()};
+    const std::shared_ptr<protocol::ChunkChecksums> checksums = drafts[0]->collect_checksums();
+    std::vector<Buffer> chunks = std::move(*drafts[0]).release_chunks();
+    for (size_t index = 0; checksums != nullptr && index < chunks.size(); ++index) {
+      checksums->check_chunk(index, chunks[index]);
+    }
+    EXPECT_TRUE(checksums != nullptr && !checksums->has_mismatch());
+    return {std::move(chunks), std::move(*drafts[1]).release_chunks()};
   }
 
   void expect_exact_scans() {

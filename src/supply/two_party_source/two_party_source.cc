@@ -260,10 +260,9 @@ class TwoPartySource final : public BundleSource {
       if (order.guard_bits == Progress::kWaiting && order.pads == Progress::kComplete &&
           order.triples == Progress::kComplete) {
         order.guard_bits = Progress::kRunning;
-        const auto job = std::make_shared<GuardBitJob>(order.draft);
         // It is due at once, so that a bundle that is almost complete waits for no later one.
-        run_job({JobKind::kGuardBits, order.id.bytes}, role, job, TimePoint(),
-                [this, entry, job] { finish_order(entry, job->get_checksums()); });
+        run_job({JobKind::kGuardBits, order.id.bytes}, role, std::make_shared<GuardBitJob>(order.draft), TimePoint(),
+                [this, entry] { finish_order(entry); });
       }
     }
   }
@@ -282,11 +281,12 @@ class TwoPartySource final : public BundleSource {
     }
   }
 
-  void finish_order(std::list<Order>::iterator entry, std::shared_ptr<protocol::ChunkChecksums> checksums) {
+  void finish_order(std::list<Order>::iterator entry) {
     Order order = std::move(*entry);
     orders_.erase(entry);
     destroy_on_worker(std::move(order.mask));
-    if (!order.draft->matches_checksums(*checksums)) {
+    std::shared_ptr<protocol::ChunkChecksums> checksums = order.draft->collect_checksums();
+    if (checksums == nullptr) {
       context_.on_failure(make_error(ErrorCode::kUnavailable, "bundle {} has changed in memory, which may be faulty",
                                      order.id.to_hex()));
     } else if (order.on_done) {
