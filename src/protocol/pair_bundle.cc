@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <functional>
+#include <numeric>
 
 #include "base/check.h"
 #include "protocol/draft_chunks.h"
