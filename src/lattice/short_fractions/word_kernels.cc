@@ -181,10 +181,10 @@ class SplitMultiplier {
  private:
   static HWY_INLINE Words to_words(Lanes lanes) { return Words{reinterpret_cast<__m256i>(lanes)}; }
 
-  // The low products if Sum is Lanes, and otherwise the cross products.
+  // The low products if Sum is Lanes, and otherwise the cross products. If it is inlined, GCC spills the sums.
   template <size_t kTermStride, typename Sum, size_t kRowCount, typename OffsetGetter>
-  HWY_INLINE void sum_products(const uint64_t* const (&inputs)[kRowCount], const OffsetGetter& get_offset,
-                               const uint64_t* weights, Sum (&results)[kRowCount][2]) const {
+  HWY_NOINLINE void sum_products(const uint64_t* const (&inputs)[kRowCount], const OffsetGetter& get_offset,
+                                 const uint64_t* weights, Sum (&results)[kRowCount][2]) const {
     constexpr bool kIsLow = std::is_same_v<Sum, Lanes>;
     Sum sums[kRowCount][2] = {};
 #pragma GCC unroll 2
