@@ -19,10 +19,18 @@
 
 // An array of vectors stays in registers only if every loop over it is unrolled.
 #define TWINFER_UNROLL _Pragma("GCC unroll 16")
+// Keeps a long loop body within the processor's cache of decoded instructions.
+#define TWINFER_NO_UNROLL _Pragma("GCC unroll 1")
 
 HWY_BEFORE_NAMESPACE();
 namespace twinfer::ot::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
+
+inline constexpr size_t kAesRoundCount = 10;
+
+struct IgnoreRound {
+  HWY_INLINE void operator()(size_t) const {}
+};
 
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
 
@@ -47,13 +55,8 @@ struct BlockVector {
   BlockVector operator+(BlockVector other) const {
     return {{value.low + other.value.low, value.high + other.value.high}};
   }
-  template <int kBitCount>
-  BlockVector shift_left() const {
-    return {{value.low << kBitCount, value.high << kBitCount}};
-  }
-  template <int kBitCount>
-  BlockVector shift_right() const {
-    return {{value.low >> kBitCount, value.high >> kBitCount}};
+  BlockVector shift_halves(int count) const {
+    return {count >= 0 ? Block{value.low << count, value.high << count} : Block{value.low >> -count, value.high >> -count}};
   }
   bool has_zero_word() const { return std::ranges::count(std::bit_cast<std::array<uint32_t, 4>>(value), 0) > 0; }
   BlockVector drop_low_word() const { return {{value.low >> 32 | value.high << 32, value.high >> 32}}; }
@@ -88,8 +91,11 @@ class Cipher {
                                                nullptr) == 1);
   }
 
-  template <size_t kCount>
-  void encrypt_vectors(Vector (&states)[kCount]) const {
+  template <size_t kCount, typename Callback = IgnoreRound>
+  void encrypt_vectors(Vector (&states)[kCount], const Callback& on_round = {}) const {
+    for (size_t round_index = 0; round_index < kAesRoundCount; ++round_index) {
+      on_round(round_index);
+    }
     auto* bytes = reinterpret_cast<uint8_t*>(states);
     int byte_count = sizeof(states);
     TWINFER_CHECK(EVP_EncryptUpdate(state_.get(), bytes, &byte_count, bytes, byte_count) == 1);
@@ -120,14 +126,9 @@ struct BlockVector {
   HWY_INLINE BlockVector operator&(BlockVector other) const { return {hn::And(value, other.value)}; }
   // Adds the low halves and the high halves, without a carry between them.
   HWY_INLINE BlockVector operator+(BlockVector other) const { return {hn::Add(value, other.value)}; }
-  // Shifts each half.
-  template <int kBitCount>
-  HWY_INLINE BlockVector shift_left() const {
-    return {hn::ShiftLeft<kBitCount>(value)};
-  }
-  template <int kBitCount>
-  HWY_INLINE BlockVector shift_right() const {
-    return {hn::ShiftRight<kBitCount>(value)};
+  // To the left, or to the right if `count` is negative.
+  HWY_INLINE BlockVector shift_halves(int count) const {
+    return {count >= 0 ? hn::ShiftLeftSame(value, count) : hn::ShiftRightSame(value, -count)};
   }
   // Of 32 bits, in any lane.
   HWY_INLINE bool has_zero_word() const {
@@ -184,21 +185,11 @@ struct BlockVector {
     }
   }
 
-  // The low 32 bits of each block of four vectors, in the order of the blocks.
+  // Word i of each lane is the low 32 bits of that lane of vectors[i], for i below 4.
   static HWY_INLINE BlockVector pack_low_words(const BlockVector* vectors) {
-    const WordTag tag;
     const auto get_words = [vectors](size_t index) HWY_ATTR { return hn::BitCast(WordTag(), vectors[index].value); };
-    if constexpr (kLanes == 4) {
-      return {hn::BitCast(Tag(), hn::ConcatEven(tag, hn::ConcatEven(tag, get_words(3), get_words(2)),
-                                                hn::ConcatEven(tag, get_words(1), get_words(0))))};
-    }
-    const auto packed = hn::InterleaveLower(hn::BitCast(Tag(), hn::InterleaveLower(get_words(0), get_words(1))),
-                                            hn::BitCast(Tag(), hn::InterleaveLower(get_words(2), get_words(3))));
-    if constexpr (kLanes == 2) {
-      static constexpr int32_t kOrder[] = {0, 4, 1, 5, 2, 6, 3, 7};
-      return {hn::BitCast(Tag(), hn::TableLookupLanes(hn::BitCast(tag, packed), hn::SetTableIndices(tag, kOrder)))};
-    }
-    return {packed};
+    return {hn::InterleaveLower(hn::BitCast(Tag(), hn::InterleaveLower(get_words(0), get_words(1))),
+                                hn::BitCast(Tag(), hn::InterleaveLower(get_words(2), get_words(3))))};
   }
   // GCC 12 copies an AVX2 vector in pieces, through the stack, if std::memcpy() stores it.
   HWY_INLINE void store_words(uint32_t* words) const { hn::StoreU(hn::BitCast(WordTag(), value), WordTag(), words); }
@@ -220,7 +211,7 @@ class Cipher {
     round_keys_[0] = key;
     uint64_t round_constant = 0x0000000100000001;
     TWINFER_UNROLL
-    for (size_t round = 1; round <= 10; ++round) {
+    for (size_t round = 1; round <= kAesRoundCount; ++round) {
       auto bytes = key.convert_to_bytes();
       const Vector rotated = Vector::convert_from_bytes(hn::TableLookupBytes(bytes, rotation));
       bytes = hn::Xor(bytes, hn::ShiftLeftBytes<4>(tag, bytes));
@@ -233,27 +224,26 @@ class Cipher {
   }
   ~Cipher() { explicit_bzero(&round_keys_, sizeof(round_keys_)); }
 
-  template <size_t kCount>
-  HWY_INLINE void encrypt_vectors(Vector (&states)[kCount]) const {
+  // Calls `on_round` with the index of each round, between the rounds' instructions.
+  template <size_t kCount, typename Callback = IgnoreRound>
+  HWY_INLINE void encrypt_vectors(Vector (&states)[kCount], const Callback& on_round = {}) const {
     TWINFER_UNROLL
     for (Vector& state : states) {
       state = state ^ round_keys_[0];
     }
     TWINFER_UNROLL
-    for (size_t round = 1; round < 10; ++round) {
+    for (size_t round = 1; round <= kAesRoundCount; ++round) {
+      on_round(round - 1);
       TWINFER_UNROLL
       for (Vector& state : states) {
-        state = state.apply_round(round_keys_[round]);
+        state =
+            round < kAesRoundCount ? state.apply_round(round_keys_[round]) : state.apply_last_round(round_keys_[round]);
       }
-    }
-    TWINFER_UNROLL
-    for (Vector& state : states) {
-      state = state.apply_last_round(round_keys_[10]);
     }
   }
 
  private:
-  Vector round_keys_[11];
+  Vector round_keys_[kAesRoundCount + 1];
 };
 
 #endif

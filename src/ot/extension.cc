@@ -9,7 +9,7 @@
 namespace twinfer::ot {
 namespace {
 
-enum class Domain : uint8_t { kTreeKey, kMatrix, kPadKey };
+enum class Domain : uint8_t { kTreeKey, kMatrix, kPadKey, kRootOffset };
 
 // No two uses within a context share a counter, because iteration numbers never repeat.
 Block create_counter(Domain domain, uint64_t iteration_number, uint64_t index) {
@@ -50,19 +50,21 @@ std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batc
 
 size_t GroupMemory::count_blocks(const Parameters& parameters) {
   return parameters.get_group_size() + parameters.get_group_size() / kLeavesPerStepSum +
-         2 * get_syndrome_count(parameters.tree_depth) * kTreesPerGroup;
+         2 * kGroupsPerHash * get_syndrome_count(parameters.tree_depth) * kTreesPerGroup;
 }
 
-TreeGroup GroupMemory::get_trees() {
+TreeGroup GroupMemory::get_trees(size_t group_offset) {
   const size_t leaf_count = kTreesPerGroup << depth_;
+  const size_t syndrome_count = get_syndrome_count(depth_) * kTreesPerGroup;
   TreeGroup trees{.depth = depth_, .leaves = blocks_.data(), .step_sums = &blocks_[leaf_count]};
-  trees.syndromes = trees.step_sums + leaf_count / kLeavesPerStepSum;
-  trees.syndrome_choices = trees.syndromes + get_syndrome_count(depth_) * kTreesPerGroup;
+  trees.syndromes = trees.step_sums + leaf_count / kLeavesPerStepSum + group_offset % kGroupsPerHash * syndrome_count;
+  trees.syndrome_choices = trees.syndromes + kGroupsPerHash * syndrome_count;
   return trees;
 }
 
 size_t get_segment_working_bytes(const Parameters& parameters) {
-  return GroupMemory::count_blocks(parameters) * sizeof(Block) + get_segment_message_bytes(parameters) +
+  const size_t key_count = parameters.groups_per_segment * (2 * kTreesPerGroup + parameters.get_batches_per_group());
+  return (GroupMemory::count_blocks(parameters) + key_count) * sizeof(Block) + get_segment_message_bytes(parameters) +
          sizeof(PadBatch);
 }
 
@@ -82,7 +84,7 @@ Extension::Extension(Base& base, const Block* delta, size_t batch_count)
   choice_sums_ = BlockArray(cot_sums_.size());
 }
 
-void Extension::expand_segment(size_t iteration_index, size_t segment_index, std::span<Block> corrections,
+void Extension::expand_segment(size_t iteration_index, size_t segment_index, std::span<Block> message,
                                const PadSink& sink) {
   const uint64_t iteration_number = first_iteration_number_ + iteration_index;
   TWINFER_CHECK(base_.iteration_number == iteration_number && base_.cots.size() == parameters_.get_base_size());
@@ -93,29 +95,45 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
   const size_t correction_count = parameters_.get_corrections_per_group();
   const size_t first_group_index = segment_index * parameters_.groups_per_segment;
 
-  std::vector<Block> tree_keys(parameters_.groups_per_segment * kTreesPerGroup);
-  kernels.generate_blocks(
-      {public_key_, create_counter(Domain::kTreeKey, iteration_number, first_group_index * kTreesPerGroup)}, tree_keys);
+  const auto generate_group_blocks = [&](const Block& key, Domain domain, size_t count_per_group) {
+    std::vector<Block> blocks(parameters_.groups_per_segment * count_per_group);
+    kernels.generate_blocks({key, create_counter(domain, iteration_number, first_group_index * count_per_group)}, blocks);
+    return blocks;
+  };
+  const Block root_key = message[0];
+  const std::span<Block> corrections = message.subspan(1);
+  const std::vector<Block> root_offsets = generate_group_blocks(root_key, Domain::kRootOffset, kTreesPerGroup);
+  const std::vector<Block> tree_keys = generate_group_blocks(public_key_, Domain::kTreeKey, kTreesPerGroup);
+  const std::vector<Block> pad_keys =
+      generate_group_blocks(public_key_, Domain::kPadKey, parameters_.get_batches_per_group());
   GroupMemory memory(parameters_);
   Secret<PadBatch> batch;
 
-  Digest transcript = base_.context.hash_fields(Label::kSegment, iteration_number, uint64_t{segment_index});
+  Digest transcript = base_.context.hash_fields(Label::kSegment, iteration_number, uint64_t{segment_index}, root_key);
   Secret<CheckSums> sums{sum_masks(&base_.cots[parameters_.get_mask_offset(segment_index)])};
-  for (size_t index = 0; index < parameters_.groups_per_segment; ++index) {
-    const size_t group_index = first_group_index + index;
-    TreeGroup trees = memory.get_trees();
-    trees.delta = delta_;
-    trees.keys = &tree_keys[index * kTreesPerGroup];
-    trees.cots = &base_.cots[parameters_.get_tree_offset(segment_index) + index * correction_count];
-    trees.corrections = &corrections[index * correction_count];
-    if (group_index < parameters_.get_base_group_count()) {
-      trees.leaves = &base_.next_cots[group_index * group_size];
+  for (size_t first_index = 0; first_index < parameters_.groups_per_segment; first_index += kGroupsPerHash) {
+    const size_t group_count = std::min(kGroupsPerHash, parameters_.groups_per_segment - first_index);
+    for (size_t index = first_index; index < first_index + group_count; ++index) {
+      const size_t group_index = first_group_index + index;
+      TreeGroup trees = memory.get_trees(index);
+      trees.delta = delta_;
+      trees.keys = &tree_keys[index * kTreesPerGroup];
+      trees.root_offsets = &root_offsets[index * kTreesPerGroup];
+      trees.cots = &base_.cots[parameters_.get_tree_offset(segment_index) + index * parameters_.get_tree_cots_per_group()];
+      trees.corrections = &corrections[index * correction_count];
+      if (group_index < parameters_.get_base_group_count()) {
+        trees.leaves = &base_.next_cots[group_index * group_size];
+      }
+      expand_group(iteration_index, group_index, trees, &pad_keys[index * parameters_.get_batches_per_group()],
+                   batch.value, sink);
     }
-    expand_group(iteration_index, group_index, trees, batch.value, sink);
-
-    const Bytes correction_bytes(reinterpret_cast<const uint8_t*>(trees.corrections), correction_count * sizeof(Block));
+    const Bytes correction_bytes(reinterpret_cast<const uint8_t*>(&corrections[first_index * correction_count]),
+                                 group_count * correction_count * sizeof(Block));
     transcript = hash_parts({get_bytes(transcript), correction_bytes});
-    const Secret<CheckSums> group_sums{kernels.sum_syndromes(trees, transcript[0])};
+    const TreeGroup first = memory.get_trees(first_index);
+    const std::span<Block> syndromes(first.syndromes, group_count * get_syndrome_count(first.depth) * kTreesPerGroup);
+    const Block* const choices = delta_ == nullptr ? first.syndrome_choices : nullptr;
+    const Secret<CheckSums> group_sums{kernels.sum_syndromes(syndromes, choices, transcript[0])};
     sums.value.cot_sum ^= group_sums.value.cot_sum;
     sums.value.choice_sum ^= group_sums.value.choice_sum;
   }
@@ -132,7 +150,7 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
   }
 }
 
-void Extension::expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, PadBatch& batch,
+void Extension::expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, const Block* pad_keys, PadBatch& batch,
                              const PadSink& sink) const {
   const Kernels& kernels = get_kernels();
   const uint64_t iteration_number = first_iteration_number_ + iteration_index;
@@ -145,11 +163,8 @@ void Extension::expand_group(size_t iteration_index, size_t group_index, const T
     kernels.expand_group(trees, rows, nullptr);
     return;
   }
-  std::vector<Block> keys(parameters_.get_batches_per_group());
-  kernels.generate_blocks({public_key_, create_counter(Domain::kPadKey, iteration_number, group_index * keys.size())},
-                          keys);
   const size_t first_batch_index = iteration_index * get_batches_per_iteration(parameters_) +
-                                   (group_index - parameters_.get_base_group_count()) * keys.size();
+                                   (group_index - parameters_.get_base_group_count()) * parameters_.get_batches_per_group();
   const auto get_word_count = [&](size_t index) {
     return first_batch_index + index < batch_count_ ? sink.get_word_count(first_batch_index + index) : 1;
   };
@@ -158,7 +173,7 @@ void Extension::expand_group(size_t iteration_index, size_t group_index, const T
       sink.store_batch(first_batch_index + index, batch);
     }
   };
-  const PadOutput pads{keys.data(), &batch, get_word_count, store_batch};
+  const PadOutput pads{pad_keys, &batch, get_word_count, store_batch};
   kernels.expand_group(trees, rows, &pads);
 }
 
@@ -174,12 +189,12 @@ ExtensionSender::ExtensionSender(SenderBase& base, size_t batch_count, const See
 
 void ExtensionSender::write_segment(size_t iteration_index, size_t segment_index, MutableBytes message,
                                     const PadSink& sink) {
-  BlockArray corrections(parameters_.get_corrections_per_segment());
-  Secret<KeyStream> stream{{.first_counter = {segment_index * corrections.size(), iteration_index}}};
+  BlockArray blocks(get_segment_message_bytes(parameters_) / sizeof(Block));
+  Secret<KeyStream> stream{{.first_counter = {segment_index, iteration_index}}};
   write_message(seed_.bytes, get_mutable_bytes(stream.value.key));
-  get_kernels().generate_blocks(stream.value, corrections);
-  expand_segment(iteration_index, segment_index, corrections, sink);
-  write_message(get_array_bytes(corrections), message);
+  get_kernels().generate_blocks(stream.value, {blocks.data(), 1});
+  expand_segment(iteration_index, segment_index, blocks, sink);
+  write_message(get_array_bytes(blocks), message);
 }
 
 Status ExtensionSender::answer_query(Bytes received, MutableBytes message) {
@@ -195,9 +210,9 @@ Status ExtensionSender::answer_query(Bytes received, MutableBytes message) {
 
 Status ExtensionReceiver::read_segment(size_t iteration_index, size_t segment_index, Bytes received,
                                        const PadSink& sink) {
-  BlockArray corrections(parameters_.get_corrections_per_segment());
-  TWINFER_RETURN_IF_ERROR(read_message("segment", received, get_array_bytes(corrections)));
-  expand_segment(iteration_index, segment_index, corrections, sink);
+  BlockArray blocks(get_segment_message_bytes(parameters_) / sizeof(Block));
+  TWINFER_RETURN_IF_ERROR(read_message("segment", received, get_array_bytes(blocks)));
+  expand_segment(iteration_index, segment_index, blocks, sink);
   return {};
 }
 

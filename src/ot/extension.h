@@ -3,13 +3,13 @@
 // Katz, Wang, Weng and Yu (eprint 2019/1168).
 //
 // An iteration's segments are independent. Its first groups are the next base, and the others are hashed into pads.
-// A segment starts with transcript = H(iteration, segment). Per group:
-//   1. The sender draws each tree's first correction at random. Both add it to the tree's first COT, which gives the
-//      root. The sender sends one correction per level.
+// The sender draws a segment's root key, and both set transcript = H(iteration, segment, root key). Per group:
+//   1. Both add the next blocks of G(root key) to the trees' first COTs, which gives the roots. The sender sends one
+//      correction per further level.
 //   2. Both expand the trees and apply the LPN code.
-//   3. Both set transcript = SHA-256(transcript, corrections) and c = G(transcript). For the trees' syndromes
-//      (kernels.h), the sender adds the sum of c_i q_i to V. The receiver adds the sum of c_i t_i to W and the sum of
-//      c_i b_i to X.
+//   3. After kGroupsPerHash groups, both set transcript = SHA-256(transcript, their corrections) and c = G(transcript).
+//      For their syndromes (kernels.h), the sender adds the sum of c_i q_i to V. The receiver adds the sum of c_i t_i to W
+//      and the sum of c_i b_i to X.
 // Mask COT j enters the same sums with the coefficient x^j. After the extension's last segment:
 //   4. The receiver sends each segment's X.
 //   5. The sender answers H(first iteration, all V ^ X delta). The values themselves would reveal delta to a wrong X.
@@ -46,11 +46,16 @@ struct PadSink {
 // the last can be shortened. Each refills the whole base.
 std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batch_count);
 
+// The root key, and then the groups' corrections.
 inline size_t get_segment_message_bytes(const Parameters& parameters) {
-  return parameters.get_corrections_per_segment() * sizeof(Block);
+  return (1 + parameters.groups_per_segment * parameters.get_corrections_per_group()) * sizeof(Block);
 }
 
-// The arrays of a TreeGroup that a thread uses for one group after the other.
+// The groups of a segment that share one hash of the transcript. The last ones may be fewer.
+inline constexpr size_t kGroupsPerHash = 8;
+
+// The arrays of a TreeGroup that a thread uses for one group after the other. The syndromes of kGroupsPerHash
+// consecutive groups are contiguous.
 class GroupMemory {
  public:
   explicit GroupMemory(const Parameters& parameters)
@@ -58,7 +63,7 @@ class GroupMemory {
 
   static size_t count_blocks(const Parameters& parameters);
   // Without its inputs and corrections.
-  TreeGroup get_trees();
+  TreeGroup get_trees(size_t group_offset);
 
  private:
   size_t depth_;
@@ -74,8 +79,8 @@ class Extension {
   // Reserves the base's next iterations, also while an earlier extension runs. `delta` is null at the receiver.
   Extension(Base& base, const Block* delta, size_t batch_count);
 
-  // At the sender, `corrections` has those of level 0 and receives the others.
-  void expand_segment(size_t iteration_index, size_t segment_index, std::span<Block> corrections, const PadSink& sink);
+  // At the sender, `message` has the root key and receives the corrections.
+  void expand_segment(size_t iteration_index, size_t segment_index, std::span<Block> message, const PadSink& sink);
   Digest hash_cot_sums();
 
   Base& base_;
@@ -89,7 +94,7 @@ class Extension {
 
  private:
   // Leaves the COTs of the next base in `trees.leaves`, and stores the pads of any other group.
-  void expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, PadBatch& batch,
+  void expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, const Block* pad_keys, PadBatch& batch,
                     const PadSink& sink) const;
 
   const size_t batch_count_;

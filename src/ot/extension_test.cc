@@ -87,8 +87,8 @@ size_t expect_reference_values(const Parameters& parameters, std::initializer_li
   const MessageHook compare_message = [&](MessageKind kind, size_t, std::vector<uint8_t>& message) {
     const std::span<Block> blocks = get_blocks(message);
     if (kind == MessageKind::kSegment) {
-      const auto segment = reference.expand_segment({blocks.begin(), blocks.end()});
-      EXPECT_TRUE(std::ranges::equal(segment.corrections, blocks));
+      const auto segment = reference.expand_segment(blocks[0]);
+      EXPECT_TRUE(std::ranges::equal(segment.message, blocks));
       cot_sums.push_back(segment.cot_sum);
     } else if (kind == MessageKind::kQuery) {
       expected_answer = reference.answer_query(std::exchange(cot_sums, {}), blocks);
@@ -128,14 +128,20 @@ TEST(ExtensionTest, EqualsTheReferenceOnEveryTarget) {
   ring::testing::for_each_target([&] { expect_reference_values(parameters, {7, 1}); });
 }
 
-// A tap of over 12 bits joins two words, and the deepest published trees have 78 syndromes.
-TEST(ExtensionTest, EqualsTheReferenceWithWideTapsAndDeepTrees) {
+// The deepest published trees have 78 syndromes.
+TEST(ExtensionTest, EqualsTheReferenceWithDeepTrees) {
   Parameters parameters = kParameters;
   parameters.log_dimension = 14;
   parameters.tree_depth = 12;
   parameters.groups_per_segment = 6;
   parameters.max_segment_count = 1;
   expect_reference_values(parameters, {3});
+}
+
+TEST(ExtensionTest, EqualsTheReferenceWithSeveralHashesPerSegment) {
+  Parameters parameters = create_minimal_parameters();
+  parameters.groups_per_segment = 2 * kGroupsPerHash + 3;
+  expect_reference_values(parameters, {20});
 }
 
 // With four entries in the table, an eighth of the rows would be zero.
@@ -171,7 +177,8 @@ TEST(ExtensionTest, EachTreeHasOneIndependentNoiseBit) {
       std::array<std::vector<size_t>, kTreesPerGroup> positions;
       for (size_t index = 0; index < kParameters.get_group_size(); ++index) {
         if (pads.received[(first + index) / kBatchOtCount]->choices[index % kBatchOtCount] == 1) {
-          positions[index % kTreesPerGroup].push_back(index / kTreesPerGroup);
+          const size_t cot_index = testing::get_cot_index(index);
+          positions[cot_index % kTreesPerGroup].push_back(cot_index / kTreesPerGroup);
         }
       }
       for (size_t tree = 0; tree < kTreesPerGroup; ++tree) {
@@ -204,8 +211,8 @@ TEST(ExtensionTest, CorruptedTreesPassOnlyIfTheyGuessTheirNoiseBits) {
       ReferenceSender sender(bases.sender);
       ExtensionReceiver receiver(bases.receiver, 1);
       const auto segment =
-          sender.expand_segment(std::vector<Block>(parameters.get_corrections_per_segment()), guess_count);
-      const Bytes message(reinterpret_cast<const uint8_t*>(segment.corrections.data()),
+          sender.expand_segment(Block{}, guess_count);
+      const Bytes message(reinterpret_cast<const uint8_t*>(segment.message.data()),
                           get_segment_message_bytes(parameters));
       ASSERT_TRUE(receiver.read_segment(0, 0, message, {[](size_t, const PadBatch&) {}}).is_ok());
       Block query;
@@ -239,10 +246,12 @@ TEST(ExtensionTest, RandomCorrectionsAreRejectedAndChangeNoChoiceBitOfAnyIterati
   }
 }
 
-// Also bit 0 of the first and the last level, which changes no COT, because the coefficients depend on all corrections.
+// Also the root key, and bit 0 of the last level, which changes no COT, because the coefficients depend on all corrections.
 TEST(ExtensionTest, OneFlippedBitOfAnyCorrectionIsRejected) {
-  const Parameters parameters = create_minimal_parameters();
-  for (size_t correction_index = 0; correction_index < parameters.get_corrections_per_segment(); ++correction_index) {
+  Parameters parameters = create_minimal_parameters();
+  parameters.groups_per_segment = kGroupsPerHash + 1;
+  const size_t block_count = get_segment_message_bytes(parameters) / sizeof(Block);
+  for (size_t correction_index = 0; correction_index < block_count; ++correction_index) {
     RecordedPads pads(1);
     const auto outcome = run_extension(*run_bootstrap(1, keep_message, parameters), pads,
                                        [&](MessageKind kind, size_t, std::vector<uint8_t>& message) {

@@ -117,20 +117,23 @@ Block sum_products(std::span<const Block> left, std::span<const Block> right) {
 }
 
 template <typename Vector>
-CheckSums sum_syndromes(const TreeGroup& trees, const Block& key) {
+CheckSums sum_syndromes(std::span<const Block> syndromes, const Block* choices, const Block& key) {
   StreamReader<Vector> reader({.key = key});
   ProductSum<Vector> cot_sum;
   Vector choice_sum = Vector::broadcast_block({});
-  const size_t count = get_syndrome_count(trees.depth) * kTreesPerGroup;
+  const size_t count = syndromes.size();
   for (size_t index = 0; index < count;) {
     Vector coefficients[kUnrollCount];
     reader.read_vectors(coefficients);
-    for (size_t step = 0; step < kUnrollCount && index < count; ++step, index += Vector::kLaneCount) {
-      cot_sum.add_products(coefficients[step], Vector::load_blocks(trees.syndromes + index));
-      if (trees.delta == nullptr) {
-        const Vector choices = Vector::load_blocks(trees.syndrome_choices + index);
-        choice_sum = choice_sum ^ (coefficients[step] & choices.get_choice_masks());
+    TWINFER_UNROLL
+    for (const Vector coefficient : coefficients) {
+      if (index < count) {
+        cot_sum.add_products(coefficient, Vector::load_blocks(&syndromes[index]));
+        if (choices != nullptr) {
+          choice_sum = choice_sum ^ (coefficient & Vector::load_blocks(choices + index).get_choice_masks());
+        }
       }
+      index += Vector::kLaneCount;
     }
   }
   return {cot_sum.reduce_sum(), sum_lanes(choice_sum)};
@@ -139,62 +142,69 @@ CheckSums sum_syndromes(const TreeGroup& trees, const Block& key) {
 // Copies a 32-bit factor to both words of a half.
 constexpr uint64_t kBothWords = 0x0000000100000001;
 
-// Generates the taps of consecutive rows, as offsets in 64-bit words of the table, and keeps those of the last steps.
+// The matrix, the LPN code and the hash take turns, each on this many rows. Their 160 lines of the table fit the L1 cache.
+constexpr size_t kStepRowCount = 16;
+
+// Generates the taps of consecutive steps, as offsets in 64-bit words of the table, and keeps those of the last ones.
 template <typename Vector>
 class TapReader {
  public:
-  static constexpr size_t kStepRowCount = 16;
   static constexpr size_t kKeptStepCount = 4;
 
   HWY_INLINE explicit TapReader(const RowGroup& rows)
       : cipher_(Vector::broadcast_block(rows.matrix.key)),
         first_counter_(rows.matrix.first_counter),
-        tap_mask_(broadcast_index<Vector>(((uint64_t{1} << rows.log_dimension) - 1) * kBothWords)) {}
-
-  // Tap j of the row is at j * kStepRowCount, and the step's next row follows it.
-  HWY_INLINE const uint32_t* get_offsets(size_t row_index) const {
-    return steps_[row_index / kStepRowCount % kKeptStepCount] + row_index % kStepRowCount;
+        tap_mask_((uint64_t{1} << rows.log_dimension) - 1) {
+    TWINFER_CHECK(rows.log_dimension <= kHalfBits + kHighBits);
   }
 
-  HWY_INLINE void generate_step(size_t step_index) {
+  // Tap j of row r of the step is at j * kStepRowCount + r.
+  HWY_INLINE const uint32_t* get_offsets(size_t step_index) const { return steps_[step_index % kKeptStepCount]; }
+
+  HWY_NOINLINE HWY_FLATTEN void generate_step(size_t step_index) {
     uint32_t* const offsets = steps_[step_index % kKeptStepCount];
+    TWINFER_NO_UNROLL
     for (size_t first = 0; first < kStepRowCount; first += kRowsPerVector) {
-      if (HWY_UNLIKELY(generate_rows(step_index * kStepRowCount + first, 0, offsets + first))) {
-        redraw_zero_rows(step_index * kStepRowCount + first, offsets + first);
+      const size_t row_index = step_index * kStepRowCount + first;
+      if (HWY_UNLIKELY(tap_mask_ >> kHalfBits == 0 ? generate_rows<false>(row_index, 0, offsets + first)
+                                                   : generate_rows<true>(row_index, 0, offsets + first))) {
+        redraw_zero_rows(row_index, offsets + first);
       }
     }
   }
 
  private:
-  static constexpr size_t kWordCount = 7;
+  static constexpr int kHalfBits = 16;
+  static constexpr int kHighBits = 3;
+  static constexpr int kOffsetShift = std::countr_zero(2 * kTreesPerGroup);
   static constexpr size_t kRowsPerVector = RowGroup::kRowsPerMatrixBlock * Vector::kLaneCount;
   using Step = uint32_t[kTapCount * kStepRowCount];
 
   // Returns whether the XOR of a row's taps is zero, as that of every zero row is.
+  template <bool kHasHighBits>
   HWY_INLINE bool generate_rows(size_t first_row_index, uint64_t redraw_count, uint32_t* offsets) const {
     constexpr uint64_t kStride = RowGroup::kMatrixBlockStride;
     static constexpr Block kLaneOffsets[] = {{0, 0}, {kStride, 0}, {2 * kStride, 0}, {3 * kStride, 0}};
     const Block first_counter{first_counter_.low + first_row_index / RowGroup::kRowsPerMatrixBlock * kStride,
                               first_counter_.high + redraw_count * RowGroup::kRedrawIncrement};
     Vector counters = Vector::broadcast_block(first_counter) + Vector::load_blocks(kLaneOffsets);
-    Vector words[kWordCount];
+    Vector words[kTapCount / 2 + (kHasHighBits ? 1 : 0)];
     TWINFER_UNROLL
     for (Vector& word : words) {
       word = counters;
       counters = counters + Vector::broadcast_block({1, 0});
     }
     cipher_.encrypt_vectors(words);
-    const Vector tap_mask = tap_mask_;
+    const Vector half_mask = broadcast_index<Vector>((tap_mask_ & UINT16_MAX) * kBothWords << kOffsetShift);
+    const Vector high_mask = broadcast_index<Vector>((tap_mask_ & ~uint64_t{UINT16_MAX}) * kBothWords << kOffsetShift);
     Vector sum = broadcast_index<Vector>(0);
     TWINFER_UNROLL
-    for (size_t tap = 0; tap < kTapCount; ++tap) {
-      const size_t pair = 2 * (tap - kWordCount);
-      const Vector bits =
-          tap < kWordCount
-              ? words[tap]
-              : (words[pair].template shift_right<20>() & broadcast_index<Vector>(0xfff * kBothWords)) ^
-                    (words[pair + 1].template shift_right<8>() & broadcast_index<Vector>(0xfff000 * kBothWords));
-      const Vector tap_offsets = (bits & tap_mask).template shift_left<std::countr_zero(2 * kTreesPerGroup)>();
+    for (int tap = 0; tap < static_cast<int>(kTapCount); ++tap) {
+      Vector tap_offsets = words[tap / 2].shift_halves(kOffsetShift - tap % 2 * kHalfBits) & half_mask;
+      if constexpr (kHasHighBits) {
+        const Vector high_bits = words[kTapCount / 2].shift_halves(kOffsetShift + kHalfBits - tap * kHighBits);
+        tap_offsets = tap_offsets ^ (high_bits & high_mask);
+      }
       tap_offsets.store_words(offsets + tap * kStepRowCount);
       sum = sum ^ tap_offsets;
     }
@@ -218,7 +228,7 @@ class TapReader {
     for (size_t row = 0; row < kRowsPerVector; ++row) {
       for (uint64_t redraw_count = 1; is_zero_row(offsets + row); ++redraw_count) {
         Step redrawn;
-        generate_rows(first_row_index, redraw_count, redrawn);
+        generate_rows<true>(first_row_index, redraw_count, redrawn);
         for (size_t tap = 0; tap < kTapCount; ++tap) {
           offsets[tap * kStepRowCount + row] = redrawn[tap * kStepRowCount + row];
         }
@@ -229,66 +239,67 @@ class TapReader {
   HWY_ALIGN Step steps_[kKeptStepCount];
   const Cipher<Vector> cipher_;
   const Block first_counter_;
-  const Vector tap_mask_;
+  const uint64_t tap_mask_;
 };
 
-// Finishes the leaves of consecutive units of rows, and applies the LPN code to them.
-template <typename Vector, bool kIsSender, size_t kUnitRowCount>
+// Finishes the leaves of a group, and applies the LPN code to them.
+template <bool kIsSender>
 class RowEncoder {
  public:
   HWY_INLINE RowEncoder(const TreeGroup& trees, const RowGroup& rows, const Puncture& puncture)
-      : taps_(rows), table_(&rows.table->low), leaves_(trees.leaves), half_row_count_(size_t{1} << (trees.depth - 1)) {
-    for (size_t step_index = 0; step_index < kLeadStepCount; ++step_index) {
-      taps_.generate_step(step_index);
-    }
+      : table_(&rows.table->low), leaves_(trees.leaves), half_row_count_(size_t{1} << (trees.depth - 1)) {
     for (size_t part = 0; part < kPartCount; ++part) {
       const Part parent_indices = load_part(puncture.parent_indices.data(), part);
       const Part noise_indices = load_part(puncture.node_indices.data(), part) ^ parent_indices;
       sums_[part] = broadcast_index<Part>(0);
-      parent_units_[part] = parent_indices & broadcast_index<Part>(~(kUnitRowCount - 1));
-      for (size_t half = 0; half < 2; ++half) {
+      parent_steps_[part] = parent_indices & broadcast_index<Part>(~(kStepRowCount - 1));
+      for (size_t half = 0; half < (kIsSender ? 0 : 2); ++half) {
         const Part patch =
             clear_choices(load_part(puncture.errors.data(), part)) ^
             Part::broadcast_block({1, 0}).keep_if_equal(noise_indices, broadcast_index<Part>(half * half_row_count_));
-        for (size_t row = 0; row < kUnitRowCount; ++row) {
-          patch.keep_if_equal(parent_indices ^ parent_units_[part], broadcast_index<Part>(row))
+        for (size_t row = 0; row < kStepRowCount; ++row) {
+          patch.keep_if_equal(parent_indices ^ parent_steps_[part], broadcast_index<Part>(row))
               .store_blocks(&patches_.value[half][row][part * Part::kLaneCount]);
         }
       }
     }
   }
 
-  // `first_row_index` is 0 in the first call, and rises by kUnitRowCount.
-  HWY_INLINE void encode_unit(size_t first_row_index, Block* cots) {
-    if (first_row_index % kStepRowCount == 0) {
-      taps_.generate_step(first_row_index / kStepRowCount + kLeadStepCount);
+  // Prefetches one tap of kRowCount rows. `offsets` are those of the first row.
+  template <size_t kRowCount>
+  HWY_INLINE void prefetch_tap(const uint32_t* offsets, size_t tap) const {
+    TWINFER_UNROLL
+    for (size_t row = 0; row < kRowCount; ++row) {
+      __builtin_prefetch(table_ + offsets[tap * kStepRowCount + row]);
     }
+  }
+
+  // `offsets` are the step's taps.
+  HWY_NOINLINE HWY_FLATTEN void encode_step(size_t step_index, const uint32_t* offsets, Block* cots) {
     const uint64_t* const table = table_;
-    const uint32_t* const offsets = taps_.get_offsets(first_row_index);
-    const uint32_t* const later_offsets = taps_.get_offsets(first_row_index + kPrefetchRowCount);
+    const size_t first_row_index = step_index * kStepRowCount;
     const Block* const leaves = leaves_ + first_row_index * kTreesPerGroup;
     const TreeBlocks* const patches = patches_.value[first_row_index >= half_row_count_];
-    const Part unit = broadcast_index<Part>(first_row_index & (half_row_count_ - 1));
-    Part unit_masks[kPartCount];
+    const Part step = broadcast_index<Part>(first_row_index & (half_row_count_ - 1));
+    Part step_masks[kPartCount];
     Part sums[kPartCount];
     TWINFER_UNROLL
     for (size_t part = 0; part < kPartCount; ++part) {
-      unit_masks[part] = broadcast_index<Part>(UINT64_MAX).keep_if_equal(unit, parent_units_[part]);
+      step_masks[part] = broadcast_index<Part>(UINT64_MAX).keep_if_equal(step, parent_steps_[part]);
       sums[part] = sums_[part];
     }
-    TWINFER_UNROLL
-    for (size_t row = 0; row < kUnitRowCount; ++row) {
+    TWINFER_NO_UNROLL
+    for (size_t row = 0; row < kStepRowCount; ++row) {
       Part values[kPartCount];
       TWINFER_UNROLL
       for (size_t part = 0; part < kPartCount; ++part) {
         values[part] = clear_choices(load_part(leaves + row * kTreesPerGroup, part));
         if constexpr (!kIsSender) {
-          values[part] = values[part] ^ (load_part(patches[row].data(), part) & unit_masks[part]);
+          values[part] = values[part] ^ (load_part(patches[row].data(), part) & step_masks[part]);
         }
       }
       TWINFER_UNROLL
       for (size_t tap = 0; tap < kTapCount; ++tap) {
-        __builtin_prefetch(table + later_offsets[tap * kStepRowCount + row]);
         const auto* entry = reinterpret_cast<const Block*>(table + offsets[tap * kStepRowCount + row]);
         TWINFER_UNROLL
         for (size_t part = 0; part < kPartCount; ++part) {
@@ -317,55 +328,52 @@ class RowEncoder {
  private:
   using Part = BlockVector<kMaxLaneCount>;
   static constexpr size_t kPartCount = kTreesPerGroup / Part::kLaneCount;
-  static constexpr size_t kStepRowCount = TapReader<Vector>::kStepRowCount;
-  static constexpr size_t kPrefetchRowCount = 16;
-  // One more than the prefetches need, so that they do not wait for AES.
-  static constexpr size_t kLeadStepCount = ring::divide_rounding_up(kPrefetchRowCount, kStepRowCount) + 1;
-  static_assert(kLeadStepCount < TapReader<Vector>::kKeptStepCount && kPrefetchRowCount % kUnitRowCount == 0);
 
   static HWY_INLINE Part load_part(const Block* row, size_t part) {
     return Part::load_blocks(row + part * Part::kLaneCount);
   }
 
-  TapReader<Vector> taps_;
-  // What the receiver adds to the unit of each half of the leaves that has a child of the punctured parent.
-  HWY_ALIGN Secret<TreeBlocks[2][kUnitRowCount]> patches_;
-  Part parent_units_[kPartCount];
+  // What the receiver adds to the step of each half of the leaves that has a child of the punctured parent.
+  alignas(64) Secret<TreeBlocks[2][kIsSender ? 1 : kStepRowCount]> patches_;
+  Part parent_steps_[kPartCount];
   Part sums_[kPartCount];
   const uint64_t* const table_;
   const Block* const leaves_;
   const size_t half_row_count_;
 };
 
-// Hashes kCount vectors of COTs into the OTs of `batch` from `first_index` on. `delta_input` is s(delta). The hash's
-// last XOR follows the packing of the words, which leaves a quarter of the vectors.
-template <typename Vector, bool kIsSender, bool kIsWide, size_t kCount>
-HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta_input, const Vector (&cots)[kCount],
-                          PadBatch& batch, size_t first_index) {
+// Hashes kCount vectors of COTs into the OTs of `batch` from `first_index` on. The hash's last XOR follows the packing of
+// the words, which leaves a quarter of the vectors.
+template <typename Vector, bool kIsSender, bool kIsWide, size_t kCount, typename Callback>
+HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta, Vector (&cots)[kCount], PadBatch& batch,
+                          size_t first_index, const Callback& on_round) {
   constexpr size_t kPadCount = kIsSender ? 2 : 1;
-  Vector inputs[kCount];
   Vector states[kPadCount * kCount];
+  Vector input_words[kCount / 4];
   TWINFER_UNROLL
   for (size_t index = 0; index < kCount; ++index) {
-    states[index] = inputs[index] = apply_orthomorphism(cots[index]);
+    states[index] = cots[index];
     if constexpr (kIsSender) {
-      states[kCount + index] = inputs[index] ^ Vector::broadcast_block(delta_input);
-    } else if (index % 4 == 0) {
-      (Vector::pack_low_words(cots + index) & broadcast_index<Vector>(kBothWords))
-          .store_words(&batch.choices[first_index + index * Vector::kLaneCount]);
+      states[kCount + index] = cots[index] ^ Vector::broadcast_block(delta);
+    }
+    if (index % 4 == 0) {
+      input_words[index / 4] = Vector::pack_low_words(cots + index);
+      if constexpr (!kIsSender) {
+        (input_words[index / 4] & broadcast_index<Vector>(kBothWords))
+            .store_words(&batch.choices[first_index + index * Vector::kLaneCount]);
+      }
     }
   }
-  cipher.encrypt_vectors(states);
+  cipher.encrypt_vectors(states, on_round);
   for (size_t word_index = 0; word_index < (kIsWide ? batch.word_count : 1); ++word_index) {
-    const uint32_t delta_word = std::bit_cast<std::array<uint32_t, kMaxPadWordCount>>(delta_input)[word_index];
+    const uint32_t delta_word = std::bit_cast<std::array<uint32_t, kMaxPadWordCount>>(delta)[word_index];
     TWINFER_UNROLL
     for (size_t index = 0; index < kCount; index += 4) {
       const size_t offset = word_index * kBatchOtCount + first_index + index * Vector::kLaneCount;
-      const Vector input_words = Vector::pack_low_words(inputs + index);
-      (Vector::pack_low_words(states + index) ^ input_words).store_words(&batch.pads[0][offset]);
+      const Vector inputs = kIsWide ? Vector::pack_low_words(cots + index) : input_words[index / 4];
+      (Vector::pack_low_words(states + index) ^ inputs).store_words(&batch.pads[0][offset]);
       if constexpr (kIsSender) {
-        (Vector::pack_low_words(states + kCount + index) ^ input_words ^
-         broadcast_index<Vector>(delta_word * kBothWords))
+        (Vector::pack_low_words(states + kCount + index) ^ inputs ^ broadcast_index<Vector>(delta_word * kBothWords))
             .store_words(&batch.pads[1][offset]);
       }
     }
@@ -373,28 +381,33 @@ HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta_input
     for (size_t index = 0; index < kPadCount * kCount; ++index) {
       states[index] = states[index].drop_low_word();
       if (index < kCount) {
-        inputs[index] = inputs[index].drop_low_word();
+        cots[index] = cots[index].drop_low_word();
       }
     }
   }
 }
 
-// The table exceeds the L2 cache, so the rows wait for loads. The hash runs between them, on the COTs of the previous
-// unit. See journal/ot-kernels.md.
+// The table exceeds the L2 cache. So the hash of a step prefetches the next step's lines between its AES rounds, and the
+// LPN code finds them in the L1 cache. See journal/ot-roofline.md.
 template <typename Vector, bool kIsSender>
 class GroupEncoder {
  public:
   HWY_INLINE GroupEncoder(const TreeGroup& trees, const RowGroup& rows, const Puncture& puncture)
-      : encoder_(trees, rows, puncture), trees_(trees), row_count_(size_t{1} << trees.depth) {}
+      : taps_(rows), encoder_(trees, rows, puncture), trees_(trees), step_count_((size_t{1} << trees.depth) / kStepRowCount) {}
 
   HWY_INLINE void encode_group(const PadOutput* pads) {
+    for (size_t step_index = 0; step_index < kLeadStepCount; ++step_index) {
+      taps_.generate_step(step_index);
+    }
     if (pads == nullptr) {
-      for (size_t row_index = 0; row_index < row_count_; row_index += kUnitRowCount) {
-        encoder_.encode_unit(row_index, trees_.leaves + row_index * kTreesPerGroup);
+      for (size_t step_index = 0; step_index < step_count_; ++step_index) {
+        for (size_t tap = 0; tap < kTapCount; ++tap) {
+          encoder_.template prefetch_tap<kStepRowCount>(taps_.get_offsets(step_index + 1), tap);
+        }
+        encode_step(step_index, trees_.leaves + step_index * kStepOtCount);
       }
     } else {
-      encoder_.encode_unit(0, unit_.value);
-      for (size_t batch_index = 0; batch_index < row_count_ / kBatchRowCount; ++batch_index) {
+      for (size_t batch_index = 0; batch_index < step_count_ / kBatchStepCount; ++batch_index) {
         pads->batch->word_count = pads->get_word_count(batch_index);
         TWINFER_CHECK(pads->batch->word_count <= kMaxPadWordCount);
         pads->batch->word_count == 1 ? hash_batch<false>(*pads, batch_index) : hash_batch<true>(*pads, batch_index);
@@ -407,43 +420,66 @@ class GroupEncoder {
   }
 
  private:
-  static constexpr size_t kUnitVectorCount = kIsSender ? kUnrollCount / 2 : kUnrollCount;
-  static constexpr size_t kUnitRowCount = kUnitVectorCount * Vector::kLaneCount / kTreesPerGroup;
-  static constexpr size_t kBatchRowCount = kBatchOtCount / kTreesPerGroup;
+  static constexpr size_t kStepOtCount = kStepRowCount * kTreesPerGroup;
+  static constexpr size_t kBatchStepCount = kBatchOtCount / kStepOtCount;
+  // One more than the prefetches need, so that they do not wait for AES.
+  static constexpr size_t kLeadStepCount = 2;
+  static constexpr size_t kPartCount = kTreesPerGroup / Vector::kLaneCount;
+  // A pass is one call of hash_cots().
+  static constexpr size_t kPassVectorCount = kIsSender ? kUnrollCount / 2 : kUnrollCount;
+  static constexpr size_t kPassRowCount = kPassVectorCount / kPartCount;
+  static_assert(kLeadStepCount < TapReader<Vector>::kKeptStepCount && kTapCount == kAesRoundCount);
+
+  // After the last step, the prefetches repeat an earlier one's.
+  HWY_INLINE void encode_step(size_t step_index, Block* cots) {
+    if (step_index + kLeadStepCount < step_count_) {
+      taps_.generate_step(step_index + kLeadStepCount);
+    }
+    encoder_.encode_step(step_index, taps_.get_offsets(step_index), cots);
+  }
 
   template <bool kIsWide>
   HWY_NOINLINE HWY_FLATTEN void hash_batch(const PadOutput& pads, size_t batch_index) {
     const Cipher<Vector> cipher(Vector::broadcast_block(pads.keys[batch_index]));
     const Block delta = kIsSender ? *trees_.delta : Block{};
-    const Block delta_input{.low = delta.high, .high = delta.high ^ delta.low};
     PadBatch& batch = *pads.batch;
-    for (size_t row = 0; row < kBatchRowCount; row += kUnitRowCount) {
-      Vector cots[kUnitVectorCount];
-      TWINFER_UNROLL
-      for (size_t index = 0; index < kUnitVectorCount; ++index) {
-        cots[index] = Vector::load_blocks(unit_.value + index * Vector::kLaneCount);
+    for (size_t step_offset = 0; step_offset < kBatchStepCount; ++step_offset) {
+      const size_t step_index = batch_index * kBatchStepCount + step_offset;
+      encode_step(step_index, step_cots_.value);
+      const uint32_t* const next_offsets = taps_.get_offsets(step_index + 1);
+      TWINFER_NO_UNROLL
+      for (size_t row = 0; row < kStepRowCount; row += kPassRowCount) {
+        // Each four vectors are one part of four rows.
+        Vector cots[kPassVectorCount];
+        TWINFER_UNROLL
+        for (size_t index = 0; index < kPassVectorCount; ++index) {
+          const size_t column = row * kPartCount / 4 + index / 4;
+          cots[index] = Vector::load_blocks(step_cots_.value + (column / kPartCount * 4 + index % 4) * kTreesPerGroup +
+                                            column % kPartCount * Vector::kLaneCount);
+        }
+        hash_cots<Vector, kIsSender, kIsWide>(
+            cipher, delta, cots, batch, step_offset * kStepOtCount + row * kTreesPerGroup,
+            [&](size_t tap) HWY_ATTR { encoder_.template prefetch_tap<kPassRowCount>(next_offsets + row, tap); });
       }
-      if (const size_t next_row = batch_index * kBatchRowCount + row + kUnitRowCount; next_row < row_count_) {
-        encoder_.encode_unit(next_row, unit_.value);
-      }
-      hash_cots<Vector, kIsSender, kIsWide>(cipher, delta_input, cots, batch, row * kTreesPerGroup);
     }
   }
 
-  RowEncoder<Vector, kIsSender, kUnitRowCount> encoder_;
-  HWY_ALIGN Secret<Block[kUnitRowCount * kTreesPerGroup]> unit_;
+  TapReader<Vector> taps_;
+  RowEncoder<kIsSender> encoder_;
+  alignas(64) Secret<Block[kStepOtCount]> step_cots_;
   const TreeGroup& trees_;
-  const size_t row_count_;
+  const size_t step_count_;
 };
 
 template <typename Vector>
 void expand_group(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads) {
+  constexpr std::make_index_sequence<kTreesPerGroup / Vector::kLaneCount> kParts;
   Secret<Puncture> puncture;
   if (trees.delta != nullptr) {
-    expand_trees<Vector, true>(trees, *trees.delta, puncture.value);
+    expand_trees<Vector, true>(trees, *trees.delta, puncture.value, kParts);
     GroupEncoder<Vector, true>(trees, rows, puncture.value).encode_group(pads);
   } else {
-    expand_trees<Vector, false>(trees, {}, puncture.value);
+    expand_trees<Vector, false>(trees, {}, puncture.value, kParts);
     GroupEncoder<Vector, false>(trees, rows, puncture.value).encode_group(pads);
   }
 }

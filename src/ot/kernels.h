@@ -48,11 +48,16 @@ constexpr size_t get_first_syndrome_index(size_t level) { return level * (level 
 constexpr size_t get_syndrome_count(size_t depth) { return get_first_syndrome_index(depth) + 1; }
 
 // A group's trees are interleaved: every array holds value j of tree i at j * kTreesPerGroup + i. Level l of a tree
-// takes COT l and correction l. The caller draws the corrections of level 0, and the sender writes the others.
+// takes COT l. Level 0 adds the root offset to it, and each further level has correction l - 1.
+//
+// The left child of a node y is s(AES_key(y) ^ y), where s(high, low) = (high ^ low, high), and the right child is their
+// sum. The published hash is H(x) = AES_key(s(x)) ^ s(x), for trees and pads. These are the same trees and pads, with
+// each COT x and delta stored as y = s(x). That takes one s per tree node and none per pad.
 struct TreeGroup {
   size_t depth = 0;
   const Block* delta = nullptr;  // Null at the receiver.
   const Block* keys = nullptr;
+  const Block* root_offsets = nullptr;
   const Block* cots = nullptr;
   Block* corrections = nullptr;
   Block* leaves = nullptr;
@@ -63,10 +68,10 @@ struct TreeGroup {
 
 // A group's rows of the LPN code. A row has one COT per tree, and so has an entry of `table`.
 //
-// Word w of row i, for w below 7, is 32-bit word i % 4 of block 8 * (i / 4) + w of `matrix`. Taps 0 to 6 are the low
-// `log_dimension` bits of those words. Tap 7 + j joins the top 12 bits of word 2 j, as its low bits, and those of word
-// 2 j + 1. A row whose taps all cancel would expose four choice bits, so it is drawn again, with kRedrawIncrement added
-// to the high half of its counters.
+// Word w of row i, for w below 6, is 32-bit word i % 4 of block 8 * (i / 4) + w of `matrix`. Bits 0 to 15 of tap j are
+// half j % 2 of word j / 2, and bits 16 to 18 are bits 3 j to 3 j + 2 of word 5. A tap keeps its low `log_dimension`
+// bits. A row whose taps all cancel would expose four choice bits, so it is drawn again, with kRedrawIncrement added to
+// the high half of its counters.
 struct RowGroup {
   static constexpr size_t kRowsPerMatrixBlock = 4;
   static constexpr size_t kMatrixBlockStride = 8;
@@ -77,7 +82,8 @@ struct RowGroup {
   const Block* table = nullptr;
 };
 
-// A pad is the first words of AES_key(s(x)) ^ s(x), where s(high, low) = (high ^ low, high).
+// A pad of the COT y is the first words of AES_key(y) ^ y. Each four rows are transposed: the COT of row 4 q + r and
+// tree i gives OT 16 q + 4 i + r.
 struct PadOutput {
   const Block* keys = nullptr;  // One per batch.
   PadBatch* batch = nullptr;
@@ -96,8 +102,9 @@ struct Kernels {
   // leaves are the sender's, except that one per tree differs by delta and so has bit 0 set. Hashes the resulting COTs
   // into `pads`, or writes them to `trees.leaves` if that is null.
   void (*expand_group)(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads);
-  // The check's sums over the syndromes, whose coefficients are the stream of `key`.
-  CheckSums (*sum_syndromes)(const TreeGroup& trees, const Block& key);
+  // The check's sums over the syndromes of several groups, whose coefficients are the stream of `key`. `choices` is null
+  // at the sender.
+  CheckSums (*sum_syndromes)(std::span<const Block> syndromes, const Block* choices, const Block& key);
 };
 
 // For the active instruction set (ring/instruction_set.h).

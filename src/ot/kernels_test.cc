@@ -64,26 +64,59 @@ TEST(KernelsTest, KeyStreamsAreAes128InCounterMode) {
   });
 }
 
-// One group of small trees, with a table of zeros.
+// One group of small trees.
 struct SmallGroup {
   static constexpr size_t kDepth = 7;
+  static constexpr KeyStream kMatrix{{7, 8}, {9, 10}};
   using Levels = std::array<Block, kDepth * kTreesPerGroup>;
 
+  // Level 0 of `corrections` is the root offsets.
   CheckSums expand_trees(const Block* delta, const Levels& cots, Levels& corrections) {
     const TreeBlocks keys = {Block{1, 0}, Block{2, 0}, Block{3, 0}, Block{4, 0}};
-    const std::vector<Block> table(kTreesPerGroup << 8);
     std::vector<Block> step_sums(leaves.size());
     std::vector<Block> syndromes(get_syndrome_count(kDepth) * kTreesPerGroup);
     std::vector<Block> choices(syndromes.size());
-    const TreeGroup trees{
-        kDepth,           delta,         keys.data(), cots.data(), corrections.data(), leaves.data(), step_sums.data(),
-        syndromes.data(), choices.data()};
-    get_kernels().expand_group(trees, {8, {}, table.data()}, nullptr);
-    return get_kernels().sum_syndromes(trees, {5, 6});
+    const TreeGroup trees{.depth = kDepth,
+                          .delta = delta,
+                          .keys = keys.data(),
+                          .root_offsets = corrections.data(),
+                          .cots = cots.data(),
+                          .corrections = &corrections[kTreesPerGroup],
+                          .leaves = leaves.data(),
+                          .step_sums = step_sums.data(),
+                          .syndromes = syndromes.data(),
+                          .syndrome_choices = choices.data()};
+    get_kernels().expand_group(trees, {log_dimension, kMatrix, table.data()}, nullptr);
+    return get_kernels().sum_syndromes(syndromes, delta == nullptr ? choices.data() : nullptr, {5, 6});
   }
 
+  size_t log_dimension = 8;
+  std::vector<Block> table = std::vector<Block>(kTreesPerGroup << log_dimension);
   std::vector<Block> leaves = std::vector<Block>(kTreesPerGroup << kDepth);
 };
+
+// Taps that missed a part of the table would weaken the LPN instance, and leave every OT valid.
+TEST(KernelsTest, RowsHaveTheReferenceTapsInEveryPublishedDimension) {
+  constexpr Block kDelta{1, 0};
+  SmallGroup::Levels corrections{};
+  SmallGroup zero_group;
+  zero_group.expand_trees(&kDelta, {}, corrections);
+  for (const Parameters& parameters : list_published_parameters()) {
+    SmallGroup group{.log_dimension = parameters.log_dimension};
+    std::vector<Block> expected = zero_group.leaves;
+    for (size_t index = 0; index < expected.size(); ++index) {
+      for (const size_t tap : testing::derive_taps(SmallGroup::kMatrix, index / kTreesPerGroup, group.log_dimension)) {
+        const size_t entry_index = tap * kTreesPerGroup + index % kTreesPerGroup;
+        group.table[entry_index] = testing::encrypt_block({}, {entry_index, 0});
+        expected[index] ^= group.table[entry_index];
+      }
+    }
+    for_each_target([&] {
+      group.expand_trees(&kDelta, {}, corrections);
+      EXPECT_TRUE(group.leaves == expected) << parameters.name;
+    });
+  }
+}
 
 // The check must hold the sender to one tree, whatever the punctured position is. Each trial changes some corrections
 // of one tree, and tries every position.

@@ -29,8 +29,8 @@ double get_thread_time_ns() {
 double time_segment(const Parameters& parameters, const BlockArray& tables, uint64_t segment_index) {
   GroupMemory memory(parameters);
   std::vector<Block> corrections(parameters.get_corrections_per_group());
-  TreeGroup trees = memory.get_trees();
-  trees.delta = trees.keys = trees.cots = tables.data();
+  TreeGroup trees = memory.get_trees(0);
+  trees.delta = trees.keys = trees.root_offsets = trees.cots = tables.data();
   trees.corrections = corrections.data();
   PadBatch batch;
   const auto get_word_count = [](size_t) { return size_t{1}; };

@@ -21,21 +21,21 @@ inline constexpr size_t kBatchOtCount = 512;  // OTs whose pads share one hash k
 struct Parameters {
   std::string_view name;
   const Group* base_ot_group = nullptr;
-  size_t log_dimension = 0;  // Of an instance's secret. At most 20.
+  size_t log_dimension = 0;  // Of an instance's secret. At most 19.
   size_t tree_depth = 0;     // At least 7, so that a group holds whole batches.
   size_t groups_per_segment = 0;
   size_t max_segment_count = 0;  // Per iteration.
 
   size_t get_group_size() const { return kTreesPerGroup << tree_depth; }
   size_t get_batches_per_group() const { return get_group_size() / kBatchOtCount; }
-  size_t get_corrections_per_group() const { return kTreesPerGroup * tree_depth; }
-  size_t get_corrections_per_segment() const { return groups_per_segment * get_corrections_per_group(); }
+  size_t get_tree_cots_per_group() const { return kTreesPerGroup * tree_depth; }
+  size_t get_corrections_per_group() const { return kTreesPerGroup * (tree_depth - 1); }
 
-  // A base holds, in order: the LPN table, one COT per correction, and kBlockBits mask COTs per segment.
+  // A base holds, in order: the LPN table, one COT per level of each tree, and kBlockBits mask COTs per segment.
   size_t get_table_size() const { return kTreesPerGroup << log_dimension; }
   size_t get_table_mib() const { return get_table_size() * sizeof(Block) >> 20; }
   size_t get_tree_offset(size_t segment_index) const {
-    return get_table_size() + segment_index * get_corrections_per_segment();
+    return get_table_size() + segment_index * groups_per_segment * get_tree_cots_per_group();
   }
   size_t get_mask_offset(size_t segment_index) const {
     return get_tree_offset(max_segment_count) + segment_index * kBlockBits;

@@ -14,13 +14,14 @@ add_test_mutant(matrix_from_context ot TheSenderCannotChoose ot/bootstrap.cc "kM
 
 # The check of an extension.
 add_test_mutant(no_iteration_check ot CorruptedTrees ot/extension.cc "sizeof(Digest)) != 0" "0) != 0")
-set(sum_syndromes "kernels.sum_syndromes(trees, transcript[0])")
-set(output_sums "4 * get_first_syndrome_index(trees.depth), 4, Block{})")
-add_test_mutant(no_output_sum ot OneFlippedBitOfTheBase ot/extension.cc "${sum_syndromes}"
-                "(std::fill_n(trees.syndromes + ${output_sums}, std::fill_n(trees.syndrome_choices + ${output_sums}, \
-${sum_syndromes})")
-add_test_mutant(omitted_syndromes ot PositionsThatPass ot/kernels.cc "count = get_syndrome_count(trees.depth)"
-                "count = (get_syndrome_count(trees.depth) - 3)")
+add_test_mutant(no_output_sum ot OneFlippedBitOfTheBase ot/extension.cc "const TreeGroup first = memory.get_trees(first_index)"
+                "for (size_t index = 0\; index < group_count\; ++index) { const TreeGroup trees = memory.get_trees(index)\; \
+for (Block* blocks : {trees.syndromes, trees.syndrome_choices}) std::fill_n(blocks + 4 * get_first_syndrome_index(trees.depth), 4, Block{})\; } \
+const TreeGroup first = memory.get_trees(first_index)")
+add_test_mutant(omitted_syndromes ot PositionsThatPass ot/kernels.cc "count = syndromes.size()"
+                "count = syndromes.size() - 3 * kTreesPerGroup")
+add_test_mutant(unhashed_groups ot OneFlippedBitOfAnyCorrection ot/extension.cc "group_count * correction_count"
+                "correction_count")
 add_test_mutant(fixed_coefficients ot OneFlippedBitOfAnyCorrection ot/extension.cc "transcript[0]" "public_key_")
 add_test_mutant(shared_masks ot EachBitOfTheQuery ot/extension.cc "get_mask_offset(segment_index)" "get_mask_offset(0)")
 add_test_mutant(plain_answer ot TheAnswerToAWrongQuery ot/extension.cc
@@ -35,7 +36,8 @@ add_test_mutant(kept_zero_rows ot RowsWhoseTapsCancel ot/kernels.cc "is_zero_row
 
 # Single use.
 add_test_mutant(no_fresh_roots ot EqualBaseCots ot/extension.cc
-                "get_kernels().generate_blocks(stream.value, corrections)" "std::ranges::fill(corrections, Block{})")
+                "&root_offsets[index * kTreesPerGroup]" "root_offsets.data()")
+add_test_mutant(fixed_root_key ot RootsAreFresh ot/extension.cc "{segment_index, iteration_index}" "{}")
 add_test_mutant(repeated_segment ot ABaseServes ot/extension.cc "iteration.start_unit(segment_index)" "(void)0")
 add_test_mutant(repeated_tree_cots ot EqualsTheReferenceOver ot/extension.cc
                 "get_tree_offset(segment_index)" "get_tree_offset(0)")

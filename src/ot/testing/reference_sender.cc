@@ -7,12 +7,15 @@
 namespace twinfer::ot::testing {
 namespace {
 
-enum Domain : uint8_t { kTreeKey, kMatrix, kPadKey, kBaseCot };
+enum Domain : uint8_t { kTreeKey, kMatrix, kPadKey, kRootOffset, kBaseCot };
 
 Block clear_choice(const Block& block) { return {block.low & ~uint64_t{1}, block.high}; }
 
+Block apply_orthomorphism(const Block& block) { return {.low = block.high, .high = block.high ^ block.low}; }
+
+// The published hash H(x) = AES(s(x)) ^ s(x), of the x that is stored as `block` = s(x).
 Block hash_block(const Block& key, const Block& block) {
-  const Block input{.low = block.high, .high = block.high ^ block.low};
+  const Block input = apply_orthomorphism({.low = block.high ^ block.low, .high = block.low});
   return encrypt_block(key, input) ^ input;
 }
 
@@ -47,6 +50,20 @@ Block multiply_bitwise(const Block& left, const Block& right) {
   return product;
 }
 
+std::vector<size_t> derive_taps(const KeyStream& matrix, size_t row_index, size_t log_dimension) {
+  std::array<uint32_t, 6> words{};
+  for (size_t index = 0; index < words.size(); ++index) {
+    const Block counter{matrix.first_counter.low + row_index / 4 * 8 + index, matrix.first_counter.high};
+    words[index] = std::bit_cast<std::array<uint32_t, 4>>(encrypt_block(matrix.key, counter))[row_index % 4];
+  }
+  std::vector<size_t> taps(kTapCount);
+  for (size_t index = 0; index < kTapCount; ++index) {
+    const size_t half = index % 2 == 0 ? words[index / 2] % 65536 : words[index / 2] / 65536;
+    taps[index] = (half + size_t{65536} * ((words[5] >> 3 * index) % 8)) % (size_t{1} << log_dimension);
+  }
+  return taps;
+}
+
 ReferenceSender::ReferenceSender(const SenderBase& base)
     : parameters_(*base.parameters),
       context_(base.context),
@@ -67,24 +84,24 @@ Block ReferenceSender::take_cot(size_t index) {
   return base_.at(index);
 }
 
-std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, std::span<Block> corrections, bool is_guess,
+std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, const Block& root_key, std::span<Block> corrections, bool is_guess,
                                                 std::vector<Block>& syndromes) {
   const size_t lane = tree_index % kTreesPerGroup;
   const size_t first_cot = parameters_.get_table_size() + (tree_index - lane) * parameters_.tree_depth + lane;
   const Block key = derive_block(public_key_, kTreeKey, tree_index);
-  const Block root = take_cot(first_cot) ^ clear_choice(corrections[lane]);
+  const Block root = take_cot(first_cot) ^ clear_choice(derive_block(root_key, kRootOffset, tree_index));
   std::vector<Block> nodes = {root, root ^ delta_};
   for (size_t level = 1; level < parameters_.tree_depth; ++level) {
     const size_t node_count = nodes.size();
     Block correction = take_cot(first_cot + level * kTreesPerGroup);
     for (size_t index = 0; index < node_count; ++index) {
       const Block error = is_guess && level == 1 && index == 0 ? Block{key.high, key.low} : Block{};
-      const Block left = hash_block(key, nodes[index]) ^ error;
+      const Block left = apply_orthomorphism(hash_block(key, nodes[index])) ^ error;
       nodes.push_back(nodes[index] ^ left);
       nodes[index] = left;
       correction ^= left;
     }
-    corrections[level * kTreesPerGroup + lane] = correction;
+    corrections[(level - 1) * kTreesPerGroup + lane] = correction;
     for (size_t bit = 0; bit <= level; ++bit) {
       Block& sum = syndromes.emplace_back();
       for (size_t index = 0; index < node_count; ++index) {
@@ -98,17 +115,8 @@ std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, std::span<Blo
 std::vector<size_t> ReferenceSender::draw_taps(size_t row_index) {
   has_reuse |= !used_indices_.emplace(kMatrix, iteration_number_, row_index).second;
   for (uint64_t redraw_count = 0;; ++redraw_count, ++redrawn_row_count) {
-    std::vector<size_t> taps;
-    for (size_t word_index = 0; word_index < 7; ++word_index) {
-      const Block counter{row_index / 4 * 8 + word_index, (redraw_count << 56) + 256 * iteration_number_ + kMatrix};
-      taps.push_back(std::bit_cast<std::array<uint32_t, 4>>(encrypt_block(matrix_key_, counter))[row_index % 4]);
-    }
-    for (size_t pair = 0; pair < 3; ++pair) {
-      taps.push_back((taps[2 * pair] >> 20) + 4096 * (taps[2 * pair + 1] >> 20));
-    }
-    for (size_t& tap : taps) {
-      tap %= size_t{1} << parameters_.log_dimension;
-    }
+    const KeyStream matrix{matrix_key_, {0, (redraw_count << 56) + 256 * iteration_number_ + kMatrix}};
+    std::vector<size_t> taps = derive_taps(matrix, row_index, parameters_.log_dimension);
     if (std::ranges::any_of(taps, [&](size_t tap) { return std::ranges::count(taps, tap) % 2 == 1; })) {
       return taps;
     }
@@ -121,23 +129,24 @@ void ReferenceSender::finish_iteration() {
   ++iteration_number_;
 }
 
-ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corrections, size_t guess_count) {
+ReferenceSender::Segment ReferenceSender::expand_segment(const Block& root_key, size_t guess_count) {
   if (segment_index_ == parameters_.max_segment_count) {
     finish_iteration();
   }
   const size_t group_size = parameters_.get_group_size();
   Block cot_sum{};
-  Digest transcript = context_.hash_fields(Label::kSegment, iteration_number_, segment_index_);
+  Digest transcript = context_.hash_fields(Label::kSegment, iteration_number_, segment_index_, root_key);
+  std::vector<Block> message = {root_key};
+  std::vector<Block> unhashed_corrections;
+  std::vector<Block> unchecked_syndromes;
   for (size_t group_offset = 0; group_offset < parameters_.groups_per_segment; ++group_offset) {
     const size_t group_index = segment_index_ * parameters_.groups_per_segment + group_offset;
-    const auto group_corrections =
-        std::span(corrections)
-            .subspan(group_offset * parameters_.get_corrections_per_group(), parameters_.get_corrections_per_group());
+    std::vector<Block> group_corrections(parameters_.get_corrections_per_group());
     std::vector<Block> cots(group_size);
     std::array<std::vector<Block>, kTreesPerGroup> syndromes;
     for (size_t lane = 0; lane < kTreesPerGroup; ++lane) {
       const std::vector<Block> leaves =
-          expand_tree(group_index * kTreesPerGroup + lane, group_corrections,
+          expand_tree(group_index * kTreesPerGroup + lane, root_key, group_corrections,
                       group_offset * kTreesPerGroup + lane < guess_count, syndromes[lane]);
       for (size_t index = 0; index < leaves.size(); ++index) {
         cots[index * kTreesPerGroup + lane] = clear_choice(leaves[index]);
@@ -153,16 +162,24 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
       }
     }
 
-    transcript = hash_parts({get_bytes(transcript), get_vector_bytes<Block>(group_corrections)});
     for (size_t lane = 0; lane < kTreesPerGroup; ++lane) {
       Block& output_sum = syndromes[lane].emplace_back();
       for (size_t row = 0; row < row_count; ++row) {
         output_sum ^= cots[row * kTreesPerGroup + lane];
       }
-      for (size_t index = 0; index < syndromes[lane].size(); ++index) {
-        cot_sum ^=
-            multiply_bitwise(encrypt_block(transcript[0], {index * kTreesPerGroup + lane, 0}), syndromes[lane][index]);
+    }
+    for (size_t index = 0; index < syndromes[0].size() * kTreesPerGroup; ++index) {
+      unchecked_syndromes.push_back(syndromes[index % kTreesPerGroup][index / kTreesPerGroup]);
+    }
+    message.insert(message.end(), group_corrections.begin(), group_corrections.end());
+    unhashed_corrections.insert(unhashed_corrections.end(), group_corrections.begin(), group_corrections.end());
+    if (group_offset % 8 == 7 || group_offset + 1 == parameters_.groups_per_segment) {
+      transcript = hash_parts({get_bytes(transcript), get_vector_bytes<Block>(unhashed_corrections)});
+      for (size_t index = 0; index < unchecked_syndromes.size(); ++index) {
+        cot_sum ^= multiply_bitwise(encrypt_block(transcript[0], {index, 0}), unchecked_syndromes[index]);
       }
+      unhashed_corrections.clear();
+      unchecked_syndromes.clear();
     }
 
     if (next_base_.size() < base_.size()) {
@@ -174,7 +191,8 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
       if (index % kBatchOtCount == 0) {
         key = derive_block(public_key_, kPadKey, (group_index * group_size + index) / kBatchOtCount);
       }
-      pads.push_back({hash_block(key, cots[index]), hash_block(key, cots[index] ^ delta_)});
+      const Block& cot = cots[get_cot_index(index)];
+      pads.push_back({hash_block(key, cot), hash_block(key, cot ^ delta_)});
     }
   }
   Block monomial{1, 0};
@@ -182,7 +200,7 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
     cot_sum ^= multiply_bitwise(monomial, take_cot(parameters_.get_mask_offset(segment_index_) + index));
   }
   ++segment_index_;
-  return {std::move(corrections), cot_sum};
+  return {std::move(message), cot_sum};
 }
 
 Digest ReferenceSender::answer_query(const std::vector<Block>& cot_sums, std::span<const Block> choice_sums) {

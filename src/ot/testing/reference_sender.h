@@ -7,24 +7,29 @@
 #include <vector>
 
 #include "ot/base.h"
+#include "ot/kernels.h"
 
 namespace twinfer::ot::testing {
 
 Block encrypt_block(const Block& key, const Block& plaintext);
 Block multiply_bitwise(const Block& left, const Block& right);
+// The taps of a row of RowGroup, without the rule for zero rows.
+std::vector<size_t> derive_taps(const KeyStream& matrix, size_t row_index, size_t log_dimension);
+// The COT of a group that gives its OT `ot_index`, by the transposition of PadOutput.
+inline size_t get_cot_index(size_t ot_index) { return ot_index / 16 * 16 + ot_index % 4 * 4 + ot_index / 4 % 4; }
 
 class ReferenceSender {
  public:
   struct Segment {
-    std::vector<Block> corrections;
+    std::vector<Block> message;
     Block cot_sum{};  // V.
   };
 
   explicit ReferenceSender(const SenderBase& base);
 
-  // `corrections` supplies those of level 0. The first `guess_count` trees get an error in their second correction,
+  // The first `guess_count` trees get an error in their first correction,
   // which the sums match only if the choice bit of the tree's root is 1. Call it for consecutive segments.
-  Segment expand_segment(std::vector<Block> corrections, size_t guess_count = 0);
+  Segment expand_segment(const Block& root_key, size_t guess_count = 0);
   // Ends the extension.
   Digest answer_query(const std::vector<Block>& cot_sums, std::span<const Block> choice_sums);
 
@@ -39,7 +44,7 @@ class ReferenceSender {
   Block take_cot(size_t index);
   void finish_iteration();
   // Appends the levels' syndromes to `syndromes`.
-  std::vector<Block> expand_tree(size_t tree_index, std::span<Block> corrections, bool is_guess,
+  std::vector<Block> expand_tree(size_t tree_index, const Block& root_key, std::span<Block> corrections, bool is_guess,
                                  std::vector<Block>& syndromes);
   std::vector<size_t> draw_taps(size_t row_index);
 
