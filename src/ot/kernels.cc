@@ -272,6 +272,7 @@ class RowEncoder {
     for (size_t row = 0; row < kRowCount; ++row) {
       __builtin_prefetch(table_ + offsets[tap * kStepRowCount + row]);
     }
+    asm volatile("");  // GCC 12 deletes the calls of a function that only prefetches.
   }
 
   // `offsets` are the step's taps.
