@@ -95,7 +95,8 @@ INLINE void generate_taps(Worker& worker, uint32_t* taps) {
     encrypt_vectors(words, worker.keys + 11);
     const uint32_t mask = worker.tap_mask;
     UNROLL for (size_t tap = 0; tap < kTapCount; ++tap) {
-      const Words bits = tap < 7 ? (Words)words[tap] : (Words)words[2 * tap - 14] >> 10 ^ (Words)words[2 * tap - 13] << 6;
+      const Words bits =
+          tap < 7 ? (Words)words[tap] : (Words)words[2 * tap - 14] >> 10 ^ (Words)words[2 * tap - 13] << 6;
       *(Words*)(taps + tap * kStepRowCount + first) = bits & mask;
     }
   }
@@ -245,20 +246,20 @@ int main(int, char** arguments) {
     std::memset(tables.back(), 1, byte_count);
   }
   std::printf("%zux%zu k%zu: ", server_count, thread_count, log_dimension);
-  time_variant<Variant{4, 3, 16}>("A");                          // The order of release 0.2.1.
-  time_variant<Variant{4, 3, 4}>("B");                           // A shorter distance.
-  time_variant<Variant{4, 2, 32}>("C");                          // Into L2.
-  time_variant<Variant{4, -1, 0, 3, 12}>("D");                   // Prefetches between the AES rounds.
-  time_variant<Variant{4, -1, 0, 2, 32}>("E");                   // The same into L2.
-  time_variant<Variant{4, 3, 4, 2, 32}>("F");                    // Both.
-  time_variant<Variant{128}>("G");                               // Separate loops without prefetches.
-  time_variant<Variant{128, 3, 8}>("H");                         // With prefetches.
-  time_variant<Variant{128, -1, 0, 2, 128}>("I");                // The hash prefetches the next chunk into L2.
-  time_variant<Variant{16, -1, 0, 3, 16}>("J");                  // The same into L1, with small chunks.
-  time_variant<Variant{128, -1, 0, -1, 0, false}>("g");          // G without trees and hash.
-  time_variant<Variant{128, 3, 8, -1, 0, false}>("h");           // H without them.
-  time_variant<Variant{128}>("G16k", 0x3fff);                    // A table in L1.
+  time_variant<Variant{4, 3, 16}>("A");                  // The order of release 0.2.1.
+  time_variant<Variant{4, 3, 4}>("B");                   // A shorter distance.
+  time_variant<Variant{4, 2, 32}>("C");                  // Into L2.
+  time_variant<Variant{4, -1, 0, 3, 12}>("D");           // Prefetches between the AES rounds.
+  time_variant<Variant{4, -1, 0, 2, 32}>("E");           // The same into L2.
+  time_variant<Variant{4, 3, 4, 2, 32}>("F");            // Both.
+  time_variant<Variant{128}>("G");                       // Separate loops without prefetches.
+  time_variant<Variant{128, 3, 8}>("H");                 // With prefetches.
+  time_variant<Variant{128, -1, 0, 2, 128}>("I");        // The hash prefetches the next chunk into L2.
+  time_variant<Variant{16, -1, 0, 3, 16}>("J");          // The same into L1, with small chunks.
+  time_variant<Variant{128, -1, 0, -1, 0, false}>("g");  // G without trees and hash.
+  time_variant<Variant{128, 3, 8, -1, 0, false}>("h");   // H without them.
+  time_variant<Variant{128}>("G16k", 0x3fff);            // A table in L1.
   time_variant<Variant{4, 3, 16}>("A16k", 0x3fff);
-  time_variant<Variant{4, 3, 16}>("A256k", 0x3ffff);             // In L2.
+  time_variant<Variant{4, 3, 16}>("A256k", 0x3ffff);  // In L2.
   std::printf("\n");
 }

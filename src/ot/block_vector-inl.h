@@ -49,6 +49,7 @@ struct BlockVector {
   void store_blocks(Block* blocks) const { *blocks = value; }
 
   BlockVector operator^(BlockVector other) const { return {value ^ other.value}; }
+  BlockVector extend_sum(BlockVector other) const { return *this ^ other; }
   BlockVector operator&(BlockVector other) const {
     return {{value.low & other.value.low, value.high & other.value.high}};
   }
@@ -56,7 +57,8 @@ struct BlockVector {
     return {{value.low + other.value.low, value.high + other.value.high}};
   }
   BlockVector shift_halves(int count) const {
-    return {count >= 0 ? Block{value.low << count, value.high << count} : Block{value.low >> -count, value.high >> -count}};
+    return {count >= 0 ? Block{value.low << count, value.high << count}
+                       : Block{value.low >> -count, value.high >> -count}};
   }
   bool has_zero_word() const { return std::ranges::count(std::bit_cast<std::array<uint32_t, 4>>(value), 0) > 0; }
   BlockVector drop_low_word() const { return {{value.low >> 32 | value.high << 32, value.high >> 32}}; }
@@ -123,6 +125,14 @@ struct BlockVector {
   HWY_INLINE void store_blocks(Block* blocks) const { hn::StoreU(value, Tag(), &blocks->low); }
 
   HWY_INLINE BlockVector operator^(BlockVector other) const { return {hn::Xor(value, other.value)}; }
+  // The same as ^. GCC 12 would turn a chain of those into a tree, whose loads are instructions of their own.
+  HWY_INLINE BlockVector extend_sum(BlockVector other) const {
+    BlockVector sum = *this ^ other;
+#if HWY_ARCH_X86 && HWY_COMPILER_GCC_ACTUAL
+    asm("" : "+v"(sum.value.raw));
+#endif
+    return sum;
+  }
   HWY_INLINE BlockVector operator&(BlockVector other) const { return {hn::And(value, other.value)}; }
   // Adds the low halves and the high halves, without a carry between them.
   HWY_INLINE BlockVector operator+(BlockVector other) const { return {hn::Add(value, other.value)}; }

@@ -97,7 +97,8 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
 
   const auto generate_group_blocks = [&](const Block& key, Domain domain, size_t count_per_group) {
     std::vector<Block> blocks(parameters_.groups_per_segment * count_per_group);
-    kernels.generate_blocks({key, create_counter(domain, iteration_number, first_group_index * count_per_group)}, blocks);
+    kernels.generate_blocks({key, create_counter(domain, iteration_number, first_group_index * count_per_group)},
+                            blocks);
     return blocks;
   };
   const Block root_key = message[0];
@@ -119,7 +120,8 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
       trees.delta = delta_;
       trees.keys = &tree_keys[index * kTreesPerGroup];
       trees.root_offsets = &root_offsets[index * kTreesPerGroup];
-      trees.cots = &base_.cots[parameters_.get_tree_offset(segment_index) + index * parameters_.get_tree_cots_per_group()];
+      trees.cots =
+          &base_.cots[parameters_.get_tree_offset(segment_index) + index * parameters_.get_tree_cots_per_group()];
       trees.corrections = &corrections[index * correction_count];
       if (group_index < parameters_.get_base_group_count()) {
         trees.leaves = &base_.next_cots[group_index * group_size];
@@ -150,8 +152,8 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
   }
 }
 
-void Extension::expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, const Block* pad_keys, PadBatch& batch,
-                             const PadSink& sink) const {
+void Extension::expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, const Block* pad_keys,
+                             PadBatch& batch, const PadSink& sink) const {
   const Kernels& kernels = get_kernels();
   const uint64_t iteration_number = first_iteration_number_ + iteration_index;
   const size_t first_matrix_block =
@@ -163,8 +165,9 @@ void Extension::expand_group(size_t iteration_index, size_t group_index, const T
     kernels.expand_group(trees, rows, nullptr);
     return;
   }
-  const size_t first_batch_index = iteration_index * get_batches_per_iteration(parameters_) +
-                                   (group_index - parameters_.get_base_group_count()) * parameters_.get_batches_per_group();
+  const size_t first_batch_index =
+      iteration_index * get_batches_per_iteration(parameters_) +
+      (group_index - parameters_.get_base_group_count()) * parameters_.get_batches_per_group();
   const auto get_word_count = [&](size_t index) {
     return first_batch_index + index < batch_count_ ? sink.get_word_count(first_batch_index + index) : 1;
   };

@@ -8,8 +8,8 @@
 //      correction per further level.
 //   2. Both expand the trees and apply the LPN code.
 //   3. After kGroupsPerHash groups, both set transcript = SHA-256(transcript, their corrections) and c = G(transcript).
-//      For their syndromes (kernels.h), the sender adds the sum of c_i q_i to V. The receiver adds the sum of c_i t_i to W
-//      and the sum of c_i b_i to X.
+//      For their syndromes (kernels.h), the sender adds the sum of c_i q_i to V. The receiver adds the sum of c_i t_i
+//      to W and the sum of c_i b_i to X.
 // Mask COT j enters the same sums with the coefficient x^j. After the extension's last segment:
 //   4. The receiver sends each segment's X.
 //   5. The sender answers H(first iteration, all V ^ X delta). The values themselves would reveal delta to a wrong X.
@@ -94,8 +94,8 @@ class Extension {
 
  private:
   // Leaves the COTs of the next base in `trees.leaves`, and stores the pads of any other group.
-  void expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, const Block* pad_keys, PadBatch& batch,
-                    const PadSink& sink) const;
+  void expand_group(size_t iteration_index, size_t group_index, const TreeGroup& trees, const Block* pad_keys,
+                    PadBatch& batch, const PadSink& sink) const;
 
   const size_t batch_count_;
   const Block public_key_;

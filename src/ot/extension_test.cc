@@ -155,7 +155,7 @@ TEST(ExtensionTest, RowsWhoseTapsCancelAreDrawnAgain) {
 TEST(ExtensionTest, EveryTargetHasTheKnownAnswer) {
   ring::testing::for_each_target([] {
     EXPECT_EQ(fmt::format("{:02x}", fmt::join(get_bytes(compute_known_answer(get_ferret_b12_parameters())), "")),
-              "14f37a6af7c2239e99a4a2c2d3b42e847bb90605019cba392d08ea16a577c05c");
+              "91da0091dc3d1a13ef98b5ef36926a3d82e080dbc183aff4f18f204bd65a3bcc");
   });
   Parameters larger = kParameters;
   ++larger.log_dimension;
@@ -210,8 +210,7 @@ TEST(ExtensionTest, CorruptedTreesPassOnlyIfTheyGuessTheirNoiseBits) {
                               [](const Block& cot) { return cot.get_bit(0) == 1; });
       ReferenceSender sender(bases.sender);
       ExtensionReceiver receiver(bases.receiver, 1);
-      const auto segment =
-          sender.expand_segment(Block{}, guess_count);
+      const auto segment = sender.expand_segment(Block{}, guess_count);
       const Bytes message(reinterpret_cast<const uint8_t*>(segment.message.data()),
                           get_segment_message_bytes(parameters));
       ASSERT_TRUE(receiver.read_segment(0, 0, message, {[](size_t, const PadBatch&) {}}).is_ok());
@@ -246,7 +245,8 @@ TEST(ExtensionTest, RandomCorrectionsAreRejectedAndChangeNoChoiceBitOfAnyIterati
   }
 }
 
-// Also the root key, and bit 0 of the last level, which changes no COT, because the coefficients depend on all corrections.
+// Also the root key, and bit 0 of the last level, which changes no COT, because the coefficients depend on all
+// corrections.
 TEST(ExtensionTest, OneFlippedBitOfAnyCorrectionIsRejected) {
   Parameters parameters = create_minimal_parameters();
   parameters.groups_per_segment = kGroupsPerHash + 1;

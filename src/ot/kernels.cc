@@ -142,7 +142,8 @@ CheckSums sum_syndromes(std::span<const Block> syndromes, const Block* choices, 
 // Copies a 32-bit factor to both words of a half.
 constexpr uint64_t kBothWords = 0x0000000100000001;
 
-// The matrix, the LPN code and the hash take turns, each on this many rows. Their 160 lines of the table fit the L1 cache.
+// The matrix, the LPN code and the hash take turns, each on this many rows. Their 160 lines of the table fit the L1
+// cache.
 constexpr size_t kStepRowCount = 16;
 
 // Generates the taps of consecutive steps, as offsets in 64-bit words of the table, and keeps those of the last ones.
@@ -304,7 +305,7 @@ class RowEncoder {
         const auto* entry = reinterpret_cast<const Block*>(table + offsets[tap * kStepRowCount + row]);
         TWINFER_UNROLL
         for (size_t part = 0; part < kPartCount; ++part) {
-          values[part] = values[part] ^ load_part(entry, part);
+          values[part] = values[part].extend_sum(load_part(entry, part));
         }
       }
       TWINFER_UNROLL
@@ -343,8 +344,8 @@ class RowEncoder {
   const size_t half_row_count_;
 };
 
-// Hashes kCount vectors of COTs into the OTs of `batch` from `first_index` on. The hash's last XOR follows the packing of
-// the words, which leaves a quarter of the vectors.
+// Hashes kCount vectors of COTs into the OTs of `batch` from `first_index` on. The hash's last XOR follows the packing
+// of the words, which leaves a quarter of the vectors.
 template <typename Vector, bool kIsSender, bool kIsWide, size_t kCount, typename Callback>
 HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta, Vector (&cots)[kCount], PadBatch& batch,
                           size_t first_index, const Callback& on_round) {
@@ -388,13 +389,16 @@ HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta, Vect
   }
 }
 
-// The table exceeds the L2 cache. So the hash of a step prefetches the next step's lines between its AES rounds, and the
-// LPN code finds them in the L1 cache. See journal/ot-roofline.md.
+// The table exceeds the L2 cache. So the hash of a step prefetches the next step's lines between its AES rounds, and
+// the LPN code finds them in the L1 cache. See journal/ot-roofline.md.
 template <typename Vector, bool kIsSender>
 class GroupEncoder {
  public:
   HWY_INLINE GroupEncoder(const TreeGroup& trees, const RowGroup& rows, const Puncture& puncture)
-      : taps_(rows), encoder_(trees, rows, puncture), trees_(trees), step_count_((size_t{1} << trees.depth) / kStepRowCount) {}
+      : taps_(rows),
+        encoder_(trees, rows, puncture),
+        trees_(trees),
+        step_count_((size_t{1} << trees.depth) / kStepRowCount) {}
 
   HWY_INLINE void encode_group(const PadOutput* pads) {
     for (size_t step_index = 0; step_index < kLeadStepCount; ++step_index) {

@@ -50,9 +50,9 @@ constexpr size_t get_syndrome_count(size_t depth) { return get_first_syndrome_in
 // A group's trees are interleaved: every array holds value j of tree i at j * kTreesPerGroup + i. Level l of a tree
 // takes COT l. Level 0 adds the root offset to it, and each further level has correction l - 1.
 //
-// The left child of a node y is s(AES_key(y) ^ y), where s(high, low) = (high ^ low, high), and the right child is their
-// sum. The published hash is H(x) = AES_key(s(x)) ^ s(x), for trees and pads. These are the same trees and pads, with
-// each COT x and delta stored as y = s(x). That takes one s per tree node and none per pad.
+// The left child of a node y is s(AES_key(y) ^ y), where s(high, low) = (high ^ low, high), and the right child is
+// their sum. The published hash is H(x) = AES_key(s(x)) ^ s(x), for trees and pads. These are the same trees and pads,
+// with each COT x and delta stored as y = s(x). That takes one s per tree node and none per pad.
 struct TreeGroup {
   size_t depth = 0;
   const Block* delta = nullptr;  // Null at the receiver.
@@ -102,8 +102,8 @@ struct Kernels {
   // leaves are the sender's, except that one per tree differs by delta and so has bit 0 set. Hashes the resulting COTs
   // into `pads`, or writes them to `trees.leaves` if that is null.
   void (*expand_group)(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads);
-  // The check's sums over the syndromes of several groups, whose coefficients are the stream of `key`. `choices` is null
-  // at the sender.
+  // The check's sums over the syndromes of several groups, whose coefficients are the stream of `key`. `choices` is
+  // null at the sender.
   CheckSums (*sum_syndromes)(std::span<const Block> syndromes, const Block* choices, const Block& key);
 };
 

@@ -73,8 +73,9 @@ class TreeExpansion {
   HWY_INLINE void expand_step(size_t node_count, size_t first_node) {
     Block* const left_nodes = trees_.leaves + first_tree_ + first_node * kTreesPerGroup;
     Block* const right_nodes = left_nodes + node_count * kTreesPerGroup;
-    const Vector step_mask = broadcast_index<Vector>(UINT64_MAX)
-                                 .keep_if_equal(broadcast_index<Vector>(first_node & (node_count / 2 - 1)), parent_steps_);
+    const Vector step_mask =
+        broadcast_index<Vector>(UINT64_MAX)
+            .keep_if_equal(broadcast_index<Vector>(first_node & (node_count / 2 - 1)), parent_steps_);
     Vector parents[kCount];
     Vector children[kCount];
     TWINFER_UNROLL

@@ -17,7 +17,7 @@ using protocol::Mode;
 // step in the changelog.
 static_assert(wire::kEvaluationVersion == 5);
 constexpr const char* kDealerAnswer = "8f3d9c92b74887f86fba317f787691a5";
-constexpr const char* kPairAnswer = "029d58fb888f5f3a1719015166d191a2";
+constexpr const char* kPairAnswer = "1e6072fb65e9accee6e81ca319daeb75";
 constexpr const char* kRandomPlansDigest = "e8f7e4a766291143f23d1c75171511db";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {

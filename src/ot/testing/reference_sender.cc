@@ -84,8 +84,8 @@ Block ReferenceSender::take_cot(size_t index) {
   return base_.at(index);
 }
 
-std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, const Block& root_key, std::span<Block> corrections, bool is_guess,
-                                                std::vector<Block>& syndromes) {
+std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, const Block& root_key, std::span<Block> corrections,
+                                                bool is_guess, std::vector<Block>& syndromes) {
   const size_t lane = tree_index % kTreesPerGroup;
   const size_t first_cot = parameters_.get_table_size() + (tree_index - lane) * parameters_.tree_depth + lane;
   const Block key = derive_block(public_key_, kTreeKey, tree_index);

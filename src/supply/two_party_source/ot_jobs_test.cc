@@ -102,7 +102,7 @@ TEST(OtJobsTest, AResNet18BundleHasSmallFramesAndTheDocumentedCost) {
   const ot::Parameters& parameters = ot::get_ferret_b12_parameters();
   const PadPlan plan(parameters, {124000, 124000});
   const pipeline::JobDescription bootstrap = describe_ot_bootstrap_job(parameters);
-  EXPECT_NEAR(count_message_bytes(plan.description)[0], 3.1e6, 0.05e6);
+  EXPECT_NEAR(count_message_bytes(plan.description)[0], 2.84e6, 0.05e6);
   EXPECT_NEAR(count_message_bytes(bootstrap)[0], 36.95e6, 0.05e6);
   EXPECT_NEAR(get_ot_bases_bytes(parameters), 148.9e6, 0.05e6);
   for (const pipeline::JobDescription* description : {&plan.description, &bootstrap}) {
