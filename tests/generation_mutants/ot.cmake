@@ -14,10 +14,10 @@ add_test_mutant(matrix_from_context ot TheSenderCannotChoose ot/bootstrap.cc "kM
 
 # The check of an extension.
 add_test_mutant(no_iteration_check ot CorruptedTrees ot/extension.cc "sizeof(Digest)) != 0" "0) != 0")
-add_test_mutant(no_output_sum ot OneFlippedBitOfTheBase ot/extension.cc "const TreeGroup first = memory.get_trees(first_index)"
-                "for (size_t index = 0\; index < group_count\; ++index) { const TreeGroup trees = memory.get_trees(index)\; \
-for (Block* blocks : {trees.syndromes, trees.syndrome_choices}) std::fill_n(blocks + 4 * get_first_syndrome_index(trees.depth), 4, Block{})\; } \
-const TreeGroup first = memory.get_trees(first_index)")
+set(output_sums "4 * get_first_syndrome_index(trees.depth), 4, Block{})")
+add_test_mutant(no_output_sum ot OneFlippedBitOfTheBase ot/extension.cc "batch.value, sink)"
+                "batch.value, sink), std::fill_n(trees.syndromes + ${output_sums}, \
+std::fill_n(trees.syndrome_choices + ${output_sums}")
 add_test_mutant(omitted_syndromes ot PositionsThatPass ot/kernels.cc "count = syndromes.size()"
                 "count = syndromes.size() - 3 * kTreesPerGroup")
 add_test_mutant(unhashed_groups ot OneFlippedBitOfAnyCorrection ot/extension.cc "group_count * correction_count"
