@@ -245,22 +245,25 @@ TEST(ExtensionTest, RandomCorrectionsAreRejectedAndChangeNoChoiceBitOfAnyIterati
   }
 }
 
-// Also the root key, and bit 0 of the last level, which changes no COT, because the coefficients depend on all
-// corrections.
-TEST(ExtensionTest, OneFlippedBitOfAnyCorrectionIsRejected) {
+// Also of the root key. No correction changes a choice bit, so the query changes only with the check's coefficients.
+TEST(ExtensionTest, OneFlippedBitOfAnyCorrectionChangesTheCoefficientsAndIsRejected) {
   Parameters parameters = create_minimal_parameters();
   parameters.groups_per_segment = kGroupsPerHash + 1;
   const size_t block_count = get_segment_message_bytes(parameters) / sizeof(Block);
+  std::set<std::vector<uint8_t>> queries;
   for (size_t correction_index = 0; correction_index < block_count; ++correction_index) {
     RecordedPads pads(1);
     const auto outcome = run_extension(*run_bootstrap(1, keep_message, parameters), pads,
                                        [&](MessageKind kind, size_t, std::vector<uint8_t>& message) {
                                          if (kind == MessageKind::kSegment) {
                                            get_blocks(message)[correction_index].low ^= 1;
+                                         } else if (kind == MessageKind::kQuery) {
+                                           queries.insert(message);
                                          }
                                        });
     EXPECT_THAT(get_violation(outcome), HasSubstr("failed the check"));
   }
+  EXPECT_EQ(queries.size(), block_count);
 }
 
 // A check of the trees alone would accept the table's errors, which then multiply.

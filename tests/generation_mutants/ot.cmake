@@ -36,7 +36,8 @@ add_test_mutant(kept_zero_rows ot RowsWhoseTapsCancel ot/kernels.cc "is_zero_row
 
 # Single use.
 add_test_mutant(no_fresh_roots ot EqualBaseCots ot/extension.cc
-                "&root_offsets[index * kTreesPerGroup]" "root_offsets.data()")
+                "generate_group_blocks(root_key, Domain::kRootOffset, kTreesPerGroup)"
+                "std::vector<Block>(parameters_.groups_per_segment * kTreesPerGroup)")
 add_test_mutant(fixed_root_key ot RootsAreFresh ot/extension.cc "{segment_index, iteration_index}" "{}")
 add_test_mutant(repeated_segment ot ABaseServes ot/extension.cc "iteration.start_unit(segment_index)" "(void)0")
 add_test_mutant(repeated_tree_cots ot EqualsTheReferenceOver ot/extension.cc
