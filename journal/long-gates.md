@@ -1,5 +1,7 @@
 # Long gates
 
+[Chained gates](carry-networks.md) have replaced this gate, which commit `ab4c1b80` has.
+
 ResNet-18 has latency to spare under the 3 s target, and its rate depends on its bytes. The design study found a Requantize of six flights
 with 178 bits instead of 198, without the out-of-range bit. Figures are counts, for both directions.
 

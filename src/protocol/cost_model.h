@@ -23,8 +23,9 @@ class CostModel {
  private:
   CostWeights weights_;
   std::vector<std::optional<uint64_t>> critical_depths_;  // Of each critical gate.
-  std::vector<uint64_t> flight_costs_;  // Each node's part of the cost of one flight; 0 beside the critical path.
-  std::vector<std::optional<uint64_t>> long_flight_costs_;  // Likewise. Empty if the node has too little slack.
+  std::vector<uint64_t> flight_costs_;       // Each node's part of the cost of one flight; 0 beside the critical path.
+  std::vector<uint64_t> long_flight_costs_;  // Likewise.
+  std::vector<uint64_t> max_long_flight_counts_;
 };
 
 // The weights of `mode` for an OtGate. A dealer's OT costs only a dealer bit for each correction, and the two sides

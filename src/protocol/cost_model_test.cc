@@ -50,7 +50,8 @@ TEST(CostModelTest, ShortGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarge
   const model::Program large = create_branches(100, {27});
   EXPECT_EQ(count_saved_flights(large), 0);
   EXPECT_EQ(count_saved_flights(large, {.round_trip_ms = 100}), 27);
-  EXPECT_EQ(count_saved_flights(large, {.bandwidth_mbit_s = 10'000}), 27);
+  EXPECT_EQ(count_saved_flights(create_branches(400, {27}), {.bandwidth_mbit_s = 10'000, .latency_target_ms = 1300}),
+            27);
   EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 27);
   EXPECT_EQ(count_saved_flights(create_branches(100, {60})), 60);
   EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.bandwidth_mbit_s = 100}), 0);
@@ -58,13 +59,45 @@ TEST(CostModelTest, ShortGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarge
 
 TEST(CostModelTest, LongGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarget) {
   const model::Program large = create_branches(400, {27});
-  EXPECT_EQ(count_saved_flights(large), -54);
+  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 20'000}), -81);
   EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 0);
   EXPECT_EQ(count_saved_flights(create_branches(8, {27}), kNoTarget), 0);
-  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.round_trip_ms = 0}), -54);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.round_trip_ms = 0}), -81);
 }
 
-// A long gate has five flights, so 16 of them fit beside 27 others.
+// A faster link shortens the queue of scans, so the same slack buys more flights.
+TEST(CostModelTest, TheWeightOfLatencyGrowsWithAScansServiceTime) {
+  const auto get_flight_cost = [](uint32_t channel_count, uint32_t mbit_s) {
+    const size_t element_count = size_t{1024} * channel_count;
+    const CostModel cost_model(create_branches(channel_count, {27}), Mode::kPair, {.bandwidth_mbit_s = mbit_s});
+    return cost_model.get_weights(1, element_count).flight * element_count;
+  };
+  EXPECT_GT(get_flight_cost(400, 1000), 3 * get_flight_cost(8, 1000));
+  EXPECT_LT(get_flight_cost(50, 5000), get_flight_cost(50, 1000));
+}
+
+// Short gates take two flights, and the gates beside them three.
+TEST(CostModelTest, GatesBesideShortGatesAddNoFlight) {
+  constexpr LinkProfile kLink{.latency_target_ms = 0};
+  const uint32_t flight_count = compute_cost(create_branches(8, {27}), Mode::kPair, kLink).flight_count;
+  for (const size_t gate_count : {9, 13, 16, 18}) {
+    EXPECT_EQ(compute_cost(create_branches(8, {27, gate_count}), Mode::kPair, kLink).flight_count, flight_count);
+  }
+}
+
+TEST(CostModelTest, TheLargerGateBesideTheCriticalPathTakesTheSlackFirst) {
+  model::Program program = create_branches(8, {3});
+  const auto large_index = static_cast<model::TensorIndex>(program.nodes.size());
+  program.nodes.push_back({"large", model::Requantize{28, 12, 10}, {0}, {32, 32, 8}});
+  program.nodes.push_back({"pool", model::SumPool{model::testing::make_window(2, 2, 0)}, {large_index}, {16, 16, 8}});
+  program.nodes.push_back({"small", model::Requantize{28, 12, 10}, {large_index + 1}, {16, 16, 8}});
+  program.outputs.push_back({large_index + 2, 28});
+  const CostModel cost_model(program, Mode::kPair, kNoTarget);
+  EXPECT_EQ(cost_model.get_weights(large_index, 8192).max_long_flight_count, 3U);
+  EXPECT_EQ(cost_model.get_weights(large_index + 2, 2048).max_long_flight_count, 0U);
+}
+
+// Of 27 nominal gates' flights, 16 gates can take five each, and 17 only four.
 TEST(CostModelTest, LongGatesBesideTheCriticalPathAddNoFlight) {
   const Cost single = compute_cost(create_branches(8, {27}), Mode::kPair, kNoTarget);
   const auto count_bytes_per_gate = [&](size_t gate_count) {

@@ -15,7 +15,8 @@ inline constexpr uint64_t kOnlineBitCost = 120;
 // Per element. With more, one piece of a gate's material would exceed a chunk.
 inline constexpr unsigned kMaxStoredBits = kMaxChunkBytes / kMaxPieceBlockCount / ring::kBlockBytesPerBit;
 
-inline constexpr uint64_t kLongGateFlightCount = 2;
+// The most flights that a gate takes beyond its nominal ones.
+inline constexpr uint64_t kLongGateFlightCount = 3;
 inline constexpr uint64_t kProhibitiveCost = uint64_t{1} << 50;
 
 // What a gate of either mode uses, per element.
@@ -26,13 +27,14 @@ struct GateUsage {
   uint64_t flight_count = 0;
 };
 
-// The defaults are those of the default link, for a scan whose latency does not matter.
+// The defaults are for a scan whose bytes matter most. The compiler prices its widths with them.
 struct CostWeights {
   uint64_t ot = kOnlineBitCost;
   uint64_t dealer_bit = kOnlineBitCost / 3;
   uint64_t flight = 0;  // One element's part.
-  // The price of each flight beyond an operation's nominal ones, of which a long gate has up to kLongGateFlightCount.
-  uint64_t long_flight = kProhibitiveCost;
+  // The price of each flight beyond an operation's nominal ones, and how many of them a gate may take.
+  uint64_t long_flight = 0;
+  uint64_t max_long_flight_count = 0;
 
   uint64_t weigh_usage(const GateUsage& usage) const {
     return kOnlineBitCost * usage.online_bits + ot * usage.ot_count + dealer_bit * usage.dealer_bits +
@@ -41,7 +43,8 @@ struct CostWeights {
   uint64_t weigh_usage(GateUsage usage, uint64_t nominal_flight_count) const {
     const uint64_t long_flight_count = usage.flight_count - std::min(usage.flight_count, nominal_flight_count);
     usage.flight_count -= long_flight_count;
-    return weigh_usage(usage) + long_flight * long_flight_count;
+    return weigh_usage(usage) +
+           (long_flight_count > max_long_flight_count ? kProhibitiveCost : long_flight) * long_flight_count;
   }
   // For a part of a gate that cannot save a flight by itself.
   CostWeights ignore_flights() const { return {ot, dealer_bit}; }

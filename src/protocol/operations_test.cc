@@ -43,7 +43,7 @@ OperationCase add_case(const model::MaxPool& /*operation*/, ModelBuilder& builde
   return {builder.add_max_pool(0, make_window(3, 2, 1)), {8, 28, 8}, {2944, 20800, 9472}};
 }
 OperationCase add_case(const model::Requantize& /*operation*/, ModelBuilder& builder) {
-  return {builder.add_requantize(builder.add_convolution(0, 4, make_window(1)), 6), {3, 9, 3}, {3200, 15488, 9088}};
+  return {builder.add_requantize(builder.add_convolution(0, 4, make_window(1)), 6), {3, 9, 3}, {3200, 15488, 9152}};
 }
 OperationCase add_case(const model::Spline& /*operation*/, ModelBuilder& builder) {
   return {builder.add_spline(builder.add_convolution(0, 4, make_window(1)), true), {6, 6, 5}, {24448, 24448, 24896}};
@@ -57,7 +57,7 @@ OperationCase add_case(const model::Product& /*operation*/, ModelBuilder& builde
   return {builder.add_product(model::Product::Kind::kBroadcast, {0, scales}), {1, 1, 1}, {3584, 3584, 3584}};
 }
 OperationCase add_case(const model::Threshold& /*operation*/, ModelBuilder& builder) {
-  return {builder.add_threshold(0), {4, 4, 4}, {2272, 2272, 2272}};
+  return {builder.add_threshold(0), {4, 4, 4}, {2208, 2208, 2240}};
 }
 
 template <size_t... kIndexes>

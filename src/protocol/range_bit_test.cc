@@ -8,6 +8,7 @@
 #include "model/testing/test_models.h"
 #include "protocol/gates/adder_gates.h"
 #include "protocol/gates/requantize_gate.h"
+#include "protocol/ot_gates/carry_planner.h"
 #include "protocol/ot_gates/catalog.h"
 #include "protocol/ot_gates/digit_planner.h"
 #include "protocol/range_sum.h"
@@ -115,17 +116,20 @@ TEST_F(RangeBitGateTest, OtGatesAreExactForEveryPairOfSharesAtSmallWidths) {
       expect_exact_for_all_shares(*create_ot_requantize_gate(widths, guard_bit), widths);
     }
   }
-  const OtRequantizeDigits all_digits[] = {
-      {{1, 1}, {1, 2}, {2}}, {{1}, {1, 1, 1, 1}, {2}}, {{1}, {4}, {1, 1}}, {{}, {2, 2}, {3}}, {{1}, {1}, {4, 3}}};
-  for (const OtRequantizeDigits& digits : all_digits) {
-    const unsigned shift = count_bits(digits.low);
+  const std::pair<unsigned, OtRequantizeDigits> cases[] = {
+      {2, {{1, 2}, {2}}}, {1, {{1, 1, 1, 1}, {2}}}, {1, {{4}, {1, 1}}}, {0, {{2, 2}, {3}}}, {1, {{1}, {4, 3}}}};
+  CarryPlanner planner(kFewestOnlineBits);
+  for (const auto& test_case : cases) {
+    const unsigned shift = test_case.first;
+    const OtRequantizeDigits& digits = test_case.second;
     const unsigned activation_bits = count_bits(digits.middle);
     for (const RangeCheck check : kRangeChecks) {
       const RequantizeWidths widths{shift + activation_bits + count_bits(digits.high) + 1, shift, activation_bits, 9,
                                     check};
       for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo, CarryLevels::kOne}) {
         const auto gate = build_ot_gate([&](OtGateBuilder& builder) {
-          return describe_requantize(builder, digits, levels, widths.output_bits, GuardBit::kAbsent, check);
+          return describe_requantize(builder, *planner.choose_network({shift, count_levels(levels)}), digits, levels,
+                                     widths.output_bits, GuardBit::kAbsent, check);
         });
         ASSERT_NO_FATAL_FAILURE(widths.input_bits <= 8
                                     ? expect_exact_for_all_shares(*gate, widths)
@@ -137,25 +141,33 @@ TEST_F(RangeBitGateTest, OtGatesAreExactForEveryPairOfSharesAtSmallWidths) {
   }
 }
 
-// Each size of a group meets digits that fill it and digits that do not.
-TEST_F(RangeBitGateTest, LongGatesAreExactForEveryPairOfSharesAtSmallWidths) {
-  const OtRequantizeDigits all_digits[] = {{{1}, {1}, {2}},    {{1, 1}, {2}, {2}},    {{1}, {3}, {1, 1}},
-                                           {{1}, {1, 2}, {2}}, {{1}, {1, 1, 1}, {2}}, {{2}, {1}, {3}}};
-  for (unsigned case_index = 0; const OtRequantizeDigits& digits : all_digits) {
-    for (size_t group_size = 1; group_size <= kMaxLongGroupSize; ++group_size) {
-      for (const RangeCheck check : kRangeChecks) {
-        const GuardBit guard_bit = ++case_index % 2 == 0 ? GuardBit::kAbsent : GuardBit::kPresent;
-        const CarryLevels levels = case_index % 5 < 3 ? CarryLevels::kTwoHalved : CarryLevels::kTwo;
-        const unsigned shift = count_bits(digits.low) - count_guard_bits(guard_bit);
-        const unsigned bits = count_bits(digits.middle);
-        const RequantizeWidths widths{shift + bits + count_bits(digits.high) + 1, shift, bits, 1 + case_index % 7,
-                                      check};
-        const auto describe = [&](OtGateBuilder& builder) {
-          return describe_long_requantize(builder, digits, levels, group_size, widths.output_bits, guard_bit, check);
-        };
-        const auto gate = build_ot_gate(describe, 1 + count_guard_bits(guard_bit));
-        ASSERT_NO_FATAL_FAILURE(expect_exact_for_all_shares(*gate, widths));
-        EXPECT_EQ(gate->get_cost().bits_per_flight.size(), widths.output_bits > bits + 1 ? 6 : 5);
+// The low carry is absent, is selected, or joins the word in either side's flight. A wide high field takes two levels.
+TEST_F(RangeBitGateTest, ChainedGatesAreExactForEveryPairOfSharesAtSmallWidths) {
+  const std::tuple<unsigned, unsigned, CarryDigits> cases[] = {{1, 1, {2}}, {2, 2, {2}},    {1, 3, {1, 1}},
+                                                               {0, 4, {2}}, {4, 1, {2}},    {1, 4, {2}},
+                                                               {2, 1, {3}}, {1, 1, {4, 3}}, {9, 11, {4, 4}}};
+  CarryPlanner planner(kFewestOnlineBits);
+  for (unsigned case_index = 0; const auto& [low_bits, bits, high] : cases) {
+    const size_t top_level_number = get_top_level_number(high);
+    for (size_t level_count = top_level_number + 1; level_count <= 4; ++level_count) {
+      for (size_t low_level_count = 1; low_level_count < level_count; ++low_level_count) {
+        const RequantizeChain chain{
+            low_bits > 0 ? planner.choose_network({low_bits, low_level_count}) : nullptr,
+            planner.choose_network({bits, level_count, low_bits > 0 ? low_level_count : 0, top_level_number}), high};
+        for (const RangeCheck check : kRangeChecks) {
+          const GuardBit guard_bit = ++case_index % 2 == 0 || low_bits == 0 ? GuardBit::kAbsent : GuardBit::kPresent;
+          const unsigned shift = low_bits - count_guard_bits(guard_bit);
+          const RequantizeWidths widths{shift + bits + count_bits(high) + 1, shift, bits, 1 + case_index % 7, check};
+          const auto describe = [&](OtGateBuilder& builder) {
+            return describe_chained_requantize(builder, chain, widths.output_bits, guard_bit, check);
+          };
+          const auto gate = build_ot_gate(describe, 1 + count_guard_bits(guard_bit));
+          ASSERT_NO_FATAL_FAILURE(widths.input_bits <= 8
+                                      ? expect_exact_for_all_shares(*gate, widths)
+                                      : expect_exact_shares(*gate, widths, sample_limits(widths),
+                                                            generate_words(kBlockElementCount, generator_)));
+          EXPECT_LE(gate->get_cost().bits_per_flight.size(), level_count + 2);
+        }
       }
     }
   }

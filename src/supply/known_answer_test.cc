@@ -17,8 +17,8 @@ using protocol::Mode;
 // step in the changelog.
 static_assert(wire::kEvaluationVersion == 5);
 constexpr const char* kDealerAnswer = "8f3d9c92b74887f86fba317f787691a5";
-constexpr const char* kPairAnswer = "1e6072fb65e9accee6e81ca319daeb75";
-constexpr const char* kRandomPlansDigest = "e8f7e4a766291143f23d1c75171511db";
+constexpr const char* kPairAnswer = "ebe03ad56cbce53c52cfbc59bf08ccec";
+constexpr const char* kRandomPlansDigest = "7645210d643b2a56024d555387d1b13a";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {
   ring::testing::for_each_target([] {

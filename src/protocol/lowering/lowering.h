@@ -42,7 +42,7 @@ struct WidthContext {
 struct NominalFlights {
   uint64_t in_gates = 0;
   uint64_t in_openings = 0;
-  bool has_long_form = false;  // See CostWeights::long_flight.
+  bool has_long_form = false;  // Whether its one gate may use slack beside the critical path.
 };
 
 template <typename Operation>

@@ -23,8 +23,8 @@ class RequantizeLowering final : public OperationLowering<model::Requantize> {
             .is_read_unopened = true};
   }
 
-  NominalFlights count_nominal_flights(const model::Requantize& requantize) const override {
-    return {.in_gates = 3, .has_long_form = !requantize.is_unclamped};
+  NominalFlights count_nominal_flights(const model::Requantize& /*requantize*/) const override {
+    return {.in_gates = 3, .has_long_form = true};
   }
 
   NodeSize bound_size(const model::Requantize& requantize, const SizeContext& context) const override {

@@ -12,7 +12,9 @@ class ThresholdLowering final : public OperationLowering<model::Threshold> {
     return {.ring_bits = threshold.value_bits + 1, .is_read_unopened = true};
   }
 
-  NominalFlights count_nominal_flights(const model::Threshold& /*threshold*/) const override { return {.in_gates = 3}; }
+  NominalFlights count_nominal_flights(const model::Threshold& /*threshold*/) const override {
+    return {.in_gates = 3, .has_long_form = true};
+  }
 
   NodeSize bound_size(const model::Threshold& threshold, const SizeContext& context) const override {
     const size_t index_count = size_t{context.get_node().shape.height} + context.get_node().shape.width;
@@ -38,10 +40,11 @@ class ThresholdLowering final : public OperationLowering<model::Threshold> {
     Expression difference = context.get_input();
     add_expression(difference, broadcast_row(model::Threshold::kThresholds), -1);
     const Expression flip_bits = broadcast_row(model::Threshold::kFlipBits);
-    Expression result = apply_gate(
-        builder, "threshold",
-        create_ot_threshold_gate(threshold.value_bits + 1, context.get_ring_bits(), builder.get_weights(difference)),
-        {difference, flip_bits});
+    Expression result =
+        apply_gate(builder, "threshold",
+                   create_ot_threshold_gate(threshold.value_bits + 1, context.get_ring_bits(),
+                                            adapt_to_ot_gates(builder.get_weights(difference), builder.get_mode())),
+                   {difference, flip_bits});
     add_expression(result, flip_bits, -(int64_t{1} << threshold.value_bits));
     add_expression(result, broadcast_row(model::Threshold::kOffsets), 1);
     return result;

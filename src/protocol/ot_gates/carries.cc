@@ -6,11 +6,8 @@
 namespace twinfer::protocol {
 namespace {
 
-// In a wider digit, halving saves fewer bits than its additional OTs cost.
-constexpr size_t kMaxHalvedDigitBits = 3;
 // From this width on, a lowest digit takes fewer bits as two digits that its own formula joins.
 constexpr size_t kMinSplitDigitBits = 4;
-constexpr size_t kZeroTestGroupSize = 5;
 
 // The carry out of the sum of the sides' halves of `bits`. Side `rounding_side` rounds its half up, and the other down.
 OffsetForm add_half_digit(Formula& formula, std::span<const Bit> bits, Side rounding_side) {

@@ -22,6 +22,11 @@ enum class CarryLevels {
   kOne,        // A short gate: one flight less and the fewest OTs, for about half as many bits more.
 };
 
+constexpr size_t count_levels(CarryLevels levels) { return levels == CarryLevels::kOne ? 1 : 2; }
+
+// In a wider digit, halving saves fewer bits than its additional OTs cost.
+inline constexpr unsigned kMaxHalvedDigitBits = 3;
+
 unsigned count_bits(const CarryDigits& digits);
 // The fewest digits of at most `max_width` bits. Their widths differ by at most one, and the wider ones are lower.
 CarryDigits split_into_digits(unsigned bit_count, unsigned max_width);
@@ -75,7 +80,10 @@ JoinedDigits join_digits(Formula& formula, std::span<const Digit> digits);
 // The same for digits of `formula` itself, none of which is halved.
 OffsetForm join_digit_forms(Formula& formula, const std::vector<DigitForms>& digits);
 
-// Forms that are all 1 exactly if the sum of the sides' `bits` is -1 or 0, modulo 2^bits.size().
+inline constexpr size_t kZeroTestGroupSize = 5;
+
+// Forms that are all 1 exactly if the sum of the sides' `bits` is -1 or 0, modulo 2^bits.size(). There is one for each
+// kZeroTestGroupSize bits above the lowest.
 std::vector<Form> build_zero_tests(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs);
 
 }  // namespace twinfer::protocol

@@ -2,42 +2,41 @@
 
 #include <algorithm>
 
-#include "protocol/ot_gates/product_sum.h"
+#include "base/check.h"
 #include "protocol/ot_gates/selection.h"
 
 namespace twinfer::protocol {
 namespace {
 
-// The carry of the lowest bits, in the formula of its last level.
-struct Carry {
-  Formula formula;
-  OffsetForm form;
-};
-
-Carry build_carry(OtGateBuilder& builder, std::span<const Bit> bits, const CarryDigits& digits, CarryLevels levels) {
-  Formula formula(builder);
-  const std::vector<DigitForms> forms = add_digits(formula, bits, digits, levels);
-  if (levels == CarryLevels::kOne) {
-    const OffsetForm form = join_digit_forms(formula, forms);
-    return {std::move(formula), form};
+// Runs the levels of `network` up to the inputs of the last one, whose formula it returns.
+Formula start_last_level(OtGateBuilder& builder, const CarryNetwork& network, CarryEvaluation& evaluation) {
+  for (size_t level_number = 1;; ++level_number) {
+    Formula formula(builder);
+    evaluation.commit_inputs(formula, level_number);
+    if (level_number == network.level_number) {
+      return formula;
+    }
+    evaluation.evaluate_level(formula, level_number);
   }
-  const std::vector<Digit> shares = evaluate_digits(formula, forms);
-  Formula join(builder);
-  const OffsetForm form = join_digits(join, shares).carry;
-  return {std::move(join), form};
+}
+
+// Of the lowest `bits`.
+Bit share_carry(OtGateBuilder& builder, const CarryNetwork& network, std::span<const Bit> bits) {
+  CarryEvaluation evaluation(network, bits);
+  Formula formula = start_last_level(builder, network, evaluation);
+  evaluation.evaluate_level(formula, network.level_number);
+  return evaluation.get_carry();
 }
 
 // Commits the carry of the lowest bits, in the next level.
-Commitment commit_carry(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, GuardBit guard_bit) {
-  auto [formula, form] = build_carry(builder, slice_input(builder, guard_bit), digits, levels);
-  const Bit carry = share_form(formula, form);
+Commitment commit_carry(OtGateBuilder& builder, const CarryNetwork& network, GuardBit guard_bit) {
+  const Bit carry = share_carry(builder, network, slice_input(builder, guard_bit));
   return builder.commit_bit(builder.start_level(), carry);
 }
 
 // What a requantize gate selects by, in the formula of its last level.
 struct Conditions {
   Formula formula;
-  OffsetForm low_carry;
   OffsetForm is_in_range;
   OffsetForm high_carry;
   // Their product is is_at_limit, times the parity condition of a single limit. Empty if no range bit needs it.
@@ -55,18 +54,19 @@ Form build_lowest_limit_factor(Formula& formula, const DigitForms& lowest_digit,
   return formula.multiply_forms(factors);
 }
 
-Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, const OtRequantizeDigits& digits,
-                            CarryLevels levels, RangeCheck check) {
-  const std::span<const Bit> middle_bits = bits.subspan(count_bits(digits.low));
+// Runs `low` up to the inputs of that level too. `low_bits` is its width.
+Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, CarryEvaluation& low, unsigned low_bits,
+                            const OtRequantizeDigits& digits, CarryLevels levels, RangeCheck check) {
+  const std::span<const Bit> middle_bits = bits.subspan(low_bits);
   const std::span<const Bit> high_bits = middle_bits.subspan(count_bits(digits.middle), count_bits(digits.high));
   Formula formula(builder);
-  const std::vector<DigitForms> low_forms = add_digits(formula, bits, digits.low, levels);
+  low.commit_inputs(formula, 1);
   const std::vector<DigitForms> middle_forms = add_digits(formula, middle_bits, digits.middle, levels);
   const std::vector<Form> high_inputs = formula.add_inputs(high_bits);
   const std::vector<DigitForms> high_forms = build_digits(formula, high_bits, high_inputs, digits.high);
   std::vector<Form> tests = build_zero_tests(formula, high_bits, high_inputs);
   std::vector<Form> limit_factors;
-  if (check != RangeCheck::kNone && !digits.low.empty()) {
+  if (check != RangeCheck::kNone && low_bits > 0) {
     limit_factors.push_back(build_lowest_limit_factor(formula, middle_forms[0], high_inputs[0], check));
   }
   if (levels == CarryLevels::kOne) {
@@ -77,91 +77,95 @@ Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, c
       }
       limit_factors.insert(limit_factors.end(), tests.begin(), tests.end());
     }
-    const std::array carries{join_digit_forms(formula, low_forms), join_digit_forms(formula, middle_forms),
-                             join_digit_forms(formula, high_forms)};
-    tests.push_back(carries[1].form ^ high_inputs[0] ^ Form::create_one());
+    const std::array carries{join_digit_forms(formula, middle_forms), join_digit_forms(formula, high_forms)};
+    tests.push_back(carries[0].form ^ high_inputs[0] ^ Form::create_one());
     const OffsetForm is_in_range{formula.multiply_forms(tests), builder.get_constant_bit(false)};
-    return {std::move(formula), carries[0], is_in_range, carries[2], std::move(limit_factors)};
+    return {std::move(formula), is_in_range, carries[1], std::move(limit_factors)};
   }
-  std::array shares{evaluate_digits(formula, low_forms), evaluate_digits(formula, middle_forms),
-                    evaluate_digits(formula, high_forms)};
+  low.evaluate_level(formula, 1);
+  std::array shares{evaluate_digits(formula, middle_forms), evaluate_digits(formula, high_forms)};
 
   // is_in_range is a carry too: the middle digits give the parity, and each zero test propagates it or gives 0.
   const Bit is_even = high_bits[0] ^ builder.share_one_bit();
-  for (Digit& digit : shares[1]) {
+  for (Digit& digit : shares[0]) {
     digit.carry = digit.carry ^ is_even;
   }
   for (const Form& test : tests) {
-    shares[1].push_back({builder.get_constant_bit(false), formula.share_form(test)});
+    shares[0].push_back({builder.get_constant_bit(false), formula.share_form(test)});
   }
   Formula join(builder);
-  const std::array joined{join_digits(join, shares[0]), join_digits(join, shares[1]), join_digits(join, shares[2])};
+  low.commit_inputs(join, 2);
+  const std::array joined{join_digits(join, shares[0]), join_digits(join, shares[1])};
   if (!limit_factors.empty()) {
-    std::vector<Form> factors = joined[1].propagate_factors;
+    std::vector<Form> factors = joined[0].propagate_factors;
     const Form largest = factors.back();
     factors.pop_back();
     factors.insert(factors.begin(), join.add_input(formula.share_form(limit_factors[0])));
     limit_factors = {join.multiply_forms(join.multiply_forms(factors), largest)};
   }
-  return {std::move(join), joined[0].carry, joined[1].carry, joined[2].carry, std::move(limit_factors)};
+  return {std::move(join), joined[0].carry, joined[1].carry, std::move(limit_factors)};
 }
 
-// XOR shares, for a long gate.
-struct LongConditions {
-  Bit low_carry;
-  Bit high_carry;
-  // From the low carry on, their outgoing carry is is_inside. Each carry is XORed with [H is even].
-  std::vector<Digit> inside_digits;
+// The tests of H for a chained gate. Takes one level, or two for a wide field.
+class HighField {
+ public:
+  HighField(std::span<const Bit> bits, const CarryDigits& digits) : bits_(bits), digits_(digits) {}
+
+  void commit_inputs(Formula& formula, size_t level_number) {
+    if (level_number == 1) {
+      const std::span<const Bit> bits = bits_.first(count_bits(digits_));
+      const std::vector<Form> inputs = formula.add_inputs(bits);
+      digit_forms_ = build_digits(formula, bits, inputs, digits_);
+      tests_ = build_zero_tests(formula, bits, inputs);
+    } else if (level_number == 2) {
+      carry_form_ = join_digits(formula, digit_shares_).carry;
+      if (!test_shares_.empty()) {
+        tests_ = formula.add_inputs(test_shares_);
+      }
+    }
+  }
+
+  void evaluate_level(Formula& formula, size_t level_number) {
+    if (level_number == 1) {
+      digit_shares_ = evaluate_digits(formula, digit_forms_);
+    } else if (level_number == 2) {
+      is_non_negative_ =
+          share_form(formula, carry_form_) ^ bits_[count_bits(digits_)] ^ formula.get_builder().share_one_bit();
+    }
+    if (level_number == get_top_level_number(digits_)) {
+      is_near_zero_ = formula.share_form(formula.multiply_forms(tests_));
+    } else if (level_number == 1) {
+      for (const Form& test : tests_) {
+        test_shares_.push_back(formula.share_form(test));
+      }
+    }
+  }
+
+  // [H is -1 or 0], after the level of get_top_level_number().
+  Bit get_near_zero_bit() const { return is_near_zero_; }
+  // [H >= 0], after the second level.
+  Bit get_non_negative_bit() const { return is_non_negative_; }
+
+ private:
+  std::span<const Bit> bits_;  // Followed by the input's top bit.
+  const CarryDigits& digits_;
+  std::vector<DigitForms> digit_forms_;
+  std::vector<Digit> digit_shares_;
+  OffsetForm carry_form_;
+  std::vector<Form> tests_;
+  std::vector<Bit> test_shares_;
+  Bit is_near_zero_;
+  Bit is_non_negative_;
 };
 
-// Joins each group of digits to one.
-std::vector<DigitForms> group_digits(Formula& formula, std::span<const Digit> digits, size_t group_size) {
-  std::vector<DigitForms> groups;
-  for (size_t begin = 0; begin < digits.size(); begin += group_size) {
-    const std::span<const Digit> group = digits.subspan(begin, std::min(group_size, digits.size() - begin));
-    if (group.size() == 1) {
-      groups.push_back({{Form(), group[0].carry}, {Form(), group[0].propagate}});
-      continue;
-    }
-    const Form lowest_propagate = formula.add_input(group[0].propagate);
-    JoinedDigits joined = join_digits(formula, group);
-    const Form largest = joined.propagate_factors.back();
-    joined.propagate_factors.back() = lowest_propagate;
-    groups.push_back({joined.carry,
-                      {formula.multiply_forms(formula.multiply_forms(joined.propagate_factors), largest),
-                       formula.get_builder().get_constant_bit(false)}});
-  }
-  return groups;
+// The sum of the middle fields, minus 2^activation_bits.
+Word share_middle_word(OtGateBuilder& builder, unsigned shift, unsigned activation_bits) {
+  return extract_bits(builder.get_input(), shift, activation_bits) - (builder.share_one_word() << activation_bits);
 }
 
-// Takes two levels.
-LongConditions build_long_conditions(OtGateBuilder& builder, std::span<const Bit> bits,
-                                     const OtRequantizeDigits& digits, CarryLevels levels, size_t group_size) {
-  const std::span<const Bit> middle_bits = bits.subspan(count_bits(digits.low));
-  const std::span<const Bit> high_bits = middle_bits.subspan(count_bits(digits.middle), count_bits(digits.high));
-  Formula formula(builder);
-  const std::vector<DigitForms> low_forms = add_digits(formula, bits, digits.low, levels);
-  const std::vector<DigitForms> middle_forms = add_digits(formula, middle_bits, digits.middle, levels, true);
-  const std::vector<Form> high_inputs = formula.add_inputs(high_bits);
-  const std::vector<DigitForms> high_forms = build_digits(formula, high_bits, high_inputs, digits.high);
-  const std::vector<Form> tests = build_zero_tests(formula, high_bits, high_inputs);
-  const std::vector<Digit> low = evaluate_digits(formula, low_forms);
-  std::vector<Digit> middle = evaluate_digits(formula, middle_forms);
-  const std::vector<Digit> high = evaluate_digits(formula, high_forms);
-  const Bit is_even = high_bits[0] ^ builder.share_one_bit();
-  for (Digit& digit : middle) {
-    digit.carry = digit.carry ^ is_even;
-  }
-  for (const Form& test : tests) {
-    middle.push_back({builder.get_constant_bit(false), formula.share_form(test)});
-  }
-
-  Formula join(builder);
-  const std::array carries{join_digits(join, low).carry, join_digits(join, high).carry};
-  const std::vector<DigitForms> groups = group_digits(join, middle, group_size);
-  LongConditions conditions{share_form(join, carries[0]), share_form(join, carries[1]), evaluate_digits(join, groups)};
-  conditions.inside_digits.insert(conditions.inside_digits.begin(), {conditions.low_carry ^ is_even});
-  return conditions;
+// `bit` is the upper limit's out-of-range bit, or the complement of any other check's.
+void set_range_bit(OtGateBuilder& builder, Bit bit, RangeCheck check) {
+  builder.set_range_bit(check == RangeCheck::kUpper ? bit : bit ^ builder.share_one_bit());
 }
 
 // The condition that a single limit multiplies is_inside by.
@@ -174,21 +178,24 @@ std::optional<Bit> share_parity_condition(OtGateBuilder& builder, Bit is_odd, Ra
 
 }  // namespace
 
-Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
-                         unsigned output_bits, GuardBit guard_bit, RangeCheck range_check) {
-  const unsigned low_bits = count_bits(digits.low);
+Word describe_requantize(OtGateBuilder& builder, const CarryNetwork& low, const OtRequantizeDigits& digits,
+                         CarryLevels levels, unsigned output_bits, GuardBit guard_bit, RangeCheck range_check) {
+  const size_t level_count = count_levels(levels);
+  TWINFER_CHECK(low.level_number <= level_count);
+  const unsigned low_bits = low.count_bits();
   const unsigned shift = low_bits - count_guard_bits(guard_bit);
   const unsigned activation_bits = count_bits(digits.middle);
   const std::vector<Bit> bits = slice_input(builder, guard_bit);
   const Bit top_bit = bits[low_bits + activation_bits + count_bits(digits.high)];
-  const Word word =
-      extract_bits(builder.get_input(), shift, activation_bits) - (builder.share_one_word() << activation_bits);
+  const Word word = share_middle_word(builder, shift, activation_bits);
   const std::optional<Bit> parity_condition =
       share_parity_condition(builder, bits[low_bits + activation_bits], range_check);
-  auto [formula, low_form, range_form, high_form, limit_factors] =
-      build_conditions(builder, bits, digits, levels, range_check);
+  CarryEvaluation low_evaluation(low, bits);
+  auto [formula, range_form, high_form, limit_factors] =
+      build_conditions(builder, bits, low_evaluation, low_bits, digits, levels, range_check);
   Selection selection(formula, word, activation_bits + 1, low_bits > 0, parity_condition);
-  const Bit low_carry = share_form(formula, low_form);
+  low_evaluation.evaluate_level(formula, level_count);
+  const Bit low_carry = low_evaluation.get_carry();
   const Bit is_in_range = share_form(formula, range_form);
   const Bit is_non_negative = share_form(formula, high_form) ^ top_bit ^ builder.share_one_bit();
 
@@ -211,51 +218,66 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
     const Bit products = selection.share_bit_products();
     const Bit range_bit =
         (parity_condition ? is_non_negative : is_in_range) ^ products ^ limit_formula.share_form(limit_product);
-    builder.set_range_bit(range_check == RangeCheck::kUpper ? range_bit : range_bit ^ builder.share_one_bit());
+    set_range_bit(builder, range_bit, range_check);
   }
   return result;
 }
 
-Word describe_long_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
-                              size_t group_size, unsigned output_bits, GuardBit guard_bit, RangeCheck range_check) {
-  const unsigned low_bits = count_bits(digits.low);
-  const unsigned activation_bits = count_bits(digits.middle);
+size_t get_top_level_number(const CarryDigits& high) { return count_bits(high) <= kZeroTestGroupSize + 1 ? 1 : 2; }
+
+Word describe_chained_requantize(OtGateBuilder& builder, const RequantizeChain& chain, unsigned output_bits,
+                                 GuardBit guard_bit, RangeCheck range_check) {
+  const unsigned low_bits = chain.low ? chain.low->count_bits() : 0;
+  const unsigned activation_bits = chain.middle->count_bits();
   const unsigned ring_bits = std::min(activation_bits + 1, output_bits);
+  const size_t level_count = chain.middle->level_number;
   const std::vector<Bit> bits = slice_input(builder, guard_bit);
-  const Bit is_odd = bits[low_bits + activation_bits];
-  const Bit top_bit = bits[low_bits + activation_bits + count_bits(digits.high)] ^ builder.share_one_bit();
-  const std::optional<Bit> parity_condition = share_parity_condition(builder, is_odd, range_check);
-  const Word middle = extract_bits(builder.get_input(), low_bits - count_guard_bits(guard_bit), activation_bits);
-  const LongConditions conditions = build_long_conditions(builder, bits, digits, levels, group_size);
-  const Bit is_non_negative = conditions.high_carry ^ top_bit;
-
-  Formula formula(builder);
-  const Commitment low_carry = builder.commit_bit(formula.get_early_side(), conditions.low_carry);
-  const Bit is_inside = share_form(formula, join_digits(formula, conditions.inside_digits).carry);
-  const Word word =
-      middle + convert_to_ring(builder, low_carry, ring_bits) - (builder.share_one_word() << activation_bits);
-
-  ProductSum product(builder, builder.start_level(), ring_bits);
-  product.add_product(is_inside, word, 1, parity_condition);
-  const Word result = product.compute_sum() + (convert_to_word(is_non_negative) << activation_bits);
+  const std::span<const Bit> high_bits = std::span(bits).subspan(low_bits + activation_bits);
+  const std::optional<Bit> parity_condition = share_parity_condition(builder, high_bits[0], range_check);
+  const CarryNetwork no_carry;
+  const CarryNetwork& low_network = chain.low ? *chain.low : no_carry;
+  const bool selects_low_carry = chain.low && low_network.level_number + 1 == level_count;
+  CarryEvaluation low(low_network, bits);
+  CarryEvaluation middle(*chain.middle, std::span(bits).subspan(low_bits));
+  HighField high(high_bits, chain.high);
+  Word word = share_middle_word(builder, low_bits - count_guard_bits(guard_bit), activation_bits);
+  GivenCarries given{.top_offset = high_bits[0] ^ builder.share_one_bit()};
+  std::optional<Selection> selection;
+  for (size_t level_number = 1; level_number <= level_count; ++level_number) {
+    Formula formula(builder);
+    low.commit_inputs(formula, level_number);
+    middle.commit_inputs(formula, level_number, given);
+    high.commit_inputs(formula, level_number);
+    if (level_number == level_count) {
+      selection.emplace(formula, word, ring_bits, selects_low_carry, parity_condition);
+      if (selects_low_carry) {
+        selection->open_carry(low.get_carry());
+      }
+    } else if (chain.low && level_number == low_network.level_number + 1) {
+      word = word + convert_to_ring(builder, builder.commit_bit(formula.get_early_side(), low.get_carry()), ring_bits);
+    }
+    low.evaluate_level(formula, level_number);
+    given.incoming_carry = low.get_carry();
+    middle.evaluate_level(formula, level_number);
+    high.evaluate_level(formula, level_number);
+    given.top_propagate = high.get_near_zero_bit();
+  }
+  TWINFER_CHECK(level_count >= 2 && selection.has_value());
+  const Bit is_non_negative = high.get_non_negative_bit();
+  const Word result = selection->compute_result(middle.get_carry(), low.get_carry(),
+                                                convert_to_word(is_non_negative) << activation_bits, output_bits);
   if (range_check != RangeCheck::kNone) {
-    const Bit range_bit = parity_condition ? is_non_negative ^ product.get_bit_sum() : is_inside;
-    builder.set_range_bit(range_check == RangeCheck::kUpper ? range_bit : range_bit ^ builder.share_one_bit());
+    set_range_bit(builder, parity_condition ? is_non_negative ^ selection->share_bit_products() : middle.get_carry(),
+                  range_check);
   }
-  if (output_bits == ring_bits) {
-    return result;
-  }
-  // The extension's domain starts at -1.
-  return extend_candidates(builder, builder.start_level(), {result - builder.share_one_word()}, {}, ring_bits,
-                           output_bits) +
-         builder.share_one_word();
+  return result;
 }
 
 // Without the carry, the quotient is at least -1, which the extension allows.
-Word describe_truncate(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, unsigned quotient_bits,
+Word describe_truncate(OtGateBuilder& builder, const CarryNetwork& network, unsigned quotient_bits,
                        unsigned output_bits, GuardBit guard_bit) {
-  Word quotient = extract_bits(builder.get_input(), count_bits(digits) - count_guard_bits(guard_bit), quotient_bits);
-  const Commitment carry = commit_carry(builder, digits, levels, guard_bit);
+  Word quotient = extract_bits(builder.get_input(), network.count_bits() - count_guard_bits(guard_bit), quotient_bits);
+  const Commitment carry = commit_carry(builder, network, guard_bit);
   if (output_bits > quotient_bits) {
     quotient =
         extend_candidates(builder, builder.get_receiver(carry.ot_index), {quotient}, {}, quotient_bits, output_bits);
@@ -263,29 +285,30 @@ Word describe_truncate(OtGateBuilder& builder, const CarryDigits& digits, CarryL
   return quotient + convert_to_ring(builder, carry, output_bits);
 }
 
-Word describe_reduce(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, unsigned output_bits) {
-  const unsigned input_bits = count_bits(digits);
+Word describe_reduce(OtGateBuilder& builder, const CarryNetwork& network, unsigned output_bits) {
+  const unsigned input_bits = network.count_bits();
   const Word share = extract_bits(builder.get_input(), 0, input_bits);
-  const Commitment carry = commit_carry(builder, digits, levels, GuardBit::kAbsent);
+  const Commitment carry = commit_carry(builder, network, GuardBit::kAbsent);
   return share - (convert_to_ring(builder, carry, output_bits - input_bits) << input_bits);
 }
 
 // Bit 0 of the shares is not added, which changes the sign only for x = 0.
-Word describe_rectify(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, Word addend,
-                      unsigned output_bits, std::optional<Bit> flip_bit) {
-  const unsigned input_bits = count_bits(digits) + 2;
+Word describe_rectify(OtGateBuilder& builder, const CarryNetwork& network, Word addend, unsigned output_bits,
+                      std::optional<Bit> flip_bit) {
+  const unsigned input_bits = network.count_bits() + 2;
   const std::vector<Bit> bits = slice_word(builder.get_input());
-  auto [formula, carry] = build_carry(builder, std::span(bits).subspan(1), digits, levels);
+  CarryEvaluation carry(network, std::span(bits).subspan(1));
+  Formula formula = start_last_level(builder, network, carry);
   Selection selection(formula, builder.get_input(), input_bits, false);
-  const Bit is_non_negative = share_form(formula, carry) ^ bits[input_bits - 1] ^ builder.share_one_bit();
+  carry.evaluate_level(formula, network.level_number);
+  const Bit is_non_negative = carry.get_carry() ^ bits[input_bits - 1] ^ builder.share_one_bit();
   const Bit selector = flip_bit ? is_non_negative ^ *flip_bit : is_non_negative;
   return selection.compute_result(selector, builder.get_constant_bit(false), addend, output_bits);
 }
 
-Word describe_sign(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels) {
+Word describe_sign(OtGateBuilder& builder, const CarryNetwork& network) {
   const std::vector<Bit> bits = slice_word(builder.get_input());
-  auto [formula, carry] = build_carry(builder, bits, digits, levels);
-  return convert_to_word(share_form(formula, carry) ^ bits[count_bits(digits)] ^ builder.share_one_bit());
+  return convert_to_word(share_carry(builder, network, bits) ^ bits[network.count_bits()] ^ builder.share_one_bit());
 }
 
 }  // namespace twinfer::protocol

@@ -73,51 +73,29 @@ class FieldPlanner {
   std::map<std::pair<unsigned, CarryLevels>, std::vector<Candidate>> candidates_;
 };
 
-template <size_t kGroupSize>
-Word describe_long_middle(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels) {
-  return describe_long_requantize(builder, {{1}, digits, {2}}, levels, kGroupSize, 1);
-}
+}  // namespace
 
 CarryDigits choose_high_digits(const RequantizeWidths& widths, CarryLevels levels, const CostWeights& weights) {
   static FieldPlanner planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
-    return describe_requantize(builder, {{}, {1}, digits}, field_levels, 1);
+    return describe_requantize(builder, {}, {{1}, digits}, field_levels, 1);
   });
   return planner.choose_digits(widths.input_bits - 1 - widths.shift - widths.activation_bits, levels, weights);
-}
-
-}  // namespace
-
-CarryDigits choose_carry_digits(unsigned bit_count, CarryLevels levels, const CostWeights& weights) {
-  static FieldPlanner planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
-    return describe_truncate(builder, digits, field_levels, 2, 2);
-  });
-  return planner.choose_digits(bit_count, levels, weights);
 }
 
 OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, GuardBit guard_bit, CarryLevels levels,
                                             const CostWeights& weights) {
   static FieldPlanner middle_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
-    return describe_requantize(builder, {{}, digits, {2}}, field_levels, 1);
+    return describe_requantize(builder, {}, {digits, {2}}, field_levels, 1);
   });
   static FieldPlanner checked_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
-    return describe_requantize(builder, {{1}, digits, {2}}, field_levels, 1, GuardBit::kPresent, RangeCheck::kUpper);
+    return describe_requantize(builder, {.committed_bit_count = 1}, {digits, {2}}, field_levels, 1, GuardBit::kPresent,
+                               RangeCheck::kUpper);
   });
   TWINFER_CHECK(widths.activation_bits >= 1 && widths.shift + widths.activation_bits + 3 <= widths.input_bits &&
                 widths.input_bits <= kMaxOtGateRingBits);
   const unsigned low_bits = count_guard_bits(guard_bit) + widths.shift;
   const bool has_limit_test = widths.range_check != RangeCheck::kNone && low_bits > 0;
-  return {choose_carry_digits(low_bits, levels, weights),
-          (has_limit_test ? checked_planner : middle_planner).choose_digits(widths.activation_bits, levels, weights),
-          choose_high_digits(widths, levels, weights)};
-}
-
-OtRequantizeDigits choose_long_requantize_digits(const RequantizeWidths& widths, GuardBit guard_bit, CarryLevels levels,
-                                                 size_t group_size, const CostWeights& weights) {
-  static std::array<FieldPlanner, kMaxLongGroupSize> planners{
-      FieldPlanner(describe_long_middle<1>), FieldPlanner(describe_long_middle<2>),
-      FieldPlanner(describe_long_middle<3>), FieldPlanner(describe_long_middle<4>)};
-  return {choose_carry_digits(count_guard_bits(guard_bit) + widths.shift, levels, weights),
-          planners.at(group_size - 1).choose_digits(widths.activation_bits, levels, weights),
+  return {(has_limit_test ? checked_planner : middle_planner).choose_digits(widths.activation_bits, levels, weights),
           choose_high_digits(widths, levels, weights)};
 }
 

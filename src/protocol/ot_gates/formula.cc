@@ -61,7 +61,11 @@ std::vector<Form> Formula::add_inputs(std::span<const Bit> shares) {
   return inputs;
 }
 
-Form Formula::multiply_forms(const Form& left, const Form& right) { return add_node(Product{left, right}); }
+Form Formula::multiply_forms(const Form& left, const Form& right) {
+  const Form::Terms& terms = *left.get_terms();
+  const bool is_coefficient = terms.size() == 1 && terms.contains(0);
+  return is_coefficient ? right & terms.at(0) : add_node(Product{left, right});
+}
 
 Form Formula::multiply_forms(std::span<const Form> forms) {
   if (forms.size() == 1) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/material.h"
+#include "protocol/ot_gates/carry_planner.h"
 #include "protocol/ot_gates/catalog.h"
 #include "protocol/ot_gates/digit_planner.h"
 #include "protocol/testing/gate_exactness.h"
@@ -82,16 +83,19 @@ TEST_F(OtGateExactnessTest, ShortRequantizeIsExactInThreeFlights) {
 
 // Building a gate checks its masks and pad widths. This covers the 4,495 valid triples of widths.
 TEST_F(OtGateExactnessTest, NoValidRequantizeWidthsFailTheBuildersChecks) {
+  std::vector<CarryPlanner> planners(kWeightCases.begin(), kWeightCases.end());
   for (unsigned input_bits = 4; input_bits <= 32; ++input_bits) {
     for (unsigned shift = 0; shift + 4 <= input_bits; ++shift) {
       for (unsigned activation_bits = 1; shift + activation_bits + 3 <= input_bits; ++activation_bits) {
         for (const GuardBit guard_bit : kGuardBitCases) {
           for (const RangeCheck check : {RangeCheck::kNone, kRangeChecks[draw_number(0, 2)]}) {
-            const OtRequantizeDigits digits = choose_requantize_digits(
-                {input_bits, shift, activation_bits, 32, check}, guard_bit, CarryLevels::kTwoHalved,
-                kWeightCases[draw_number(0, kWeightCases.size() - 1)]);
+            const auto case_index = static_cast<size_t>(draw_number(0, kWeightCases.size() - 1));
+            const OtRequantizeDigits digits =
+                choose_requantize_digits({input_bits, shift, activation_bits, 32, check}, guard_bit,
+                                         CarryLevels::kTwoHalved, kWeightCases[case_index]);
+            const auto low = planners[case_index].choose_network({count_guard_bits(guard_bit) + shift, 2});
             OtGateBuilder builder((input_bits + shift) % 2, 2);
-            describe_requantize(builder, digits, CarryLevels::kTwoHalved, 32, guard_bit, check);
+            describe_requantize(builder, *low, digits, CarryLevels::kTwoHalved, 32, guard_bit, check);
             ASSERT_TRUE(builder.check_masks().is_ok()) << input_bits << " " << shift << " " << activation_bits;
             ASSERT_LE(std::ranges::max(builder.get_cost().stored_bits) * kPlaneBytes * kMaxPieceBlockCount,
                       kMaxChunkBytes);
@@ -103,23 +107,20 @@ TEST_F(OtGateExactnessTest, NoValidRequantizeWidthsFailTheBuildersChecks) {
 }
 
 TEST_F(OtGateExactnessTest, RequantizeIsExactForDigitsThatThePlannerDoesNotChoose) {
-  const OtRequantizeDigits all_digits[] = {{{}, {1}, {2}},
-                                           {{1}, {1}, {1, 1}},
-                                           {{1, 2}, {1}, {2}},
-                                           {{1, 3}, {2}, {2}},
-                                           {{1}, {1, 2, 2}, {2}},
-                                           {{}, {1}, {3, 2, 2}},
-                                           {{1, 1, 1, 1}, {1, 1}, {1, 1}},
-                                           {{1}, {1, 3}, {1, 2}},
-                                           {{5, 4}, {2, 5}, {4, 6}}};
-  for (const OtRequantizeDigits& digits : all_digits) {
+  const std::pair<unsigned, OtRequantizeDigits> cases[] = {
+      {0, {{1}, {2}}},       {1, {{1}, {1, 1}}},    {3, {{1}, {2}}},       {4, {{2}, {2}}},      {1, {{1, 2, 2}, {2}}},
+      {0, {{1}, {3, 2, 2}}}, {4, {{1, 1}, {1, 1}}}, {1, {{1, 3}, {1, 2}}}, {9, {{2, 5}, {4, 6}}}};
+  CarryPlanner planner(kFewestOnlineBits);
+  for (const auto& test_case : cases) {
+    const unsigned shift = test_case.first;
+    const OtRequantizeDigits& digits = test_case.second;
     for (const unsigned output_bits : {1, 12, 32}) {
-      const unsigned shift = count_bits(digits.low);
       const unsigned activation_bits = count_bits(digits.middle);
       const unsigned input_bits = shift + activation_bits + count_bits(digits.high) + 1;
       for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo, CarryLevels::kOne}) {
         expect_exact(*build_ot_gate([&](OtGateBuilder& builder) {
-          return describe_requantize(builder, digits, levels, output_bits);
+          return describe_requantize(builder, *planner.choose_network({shift, count_levels(levels)}), digits, levels,
+                                     output_bits);
         }),
                      specify_requantize({input_bits, shift, activation_bits, output_bits}), 20'000);
       }
@@ -130,7 +131,7 @@ TEST_F(OtGateExactnessTest, RequantizeIsExactForDigitsThatThePlannerDoesNotChoos
 TEST_F(OtGateExactnessTest, TruncateIsExactForAllWidths) {
   for (const TruncateWidths& widths : list_truncate_widths()) {
     const Specification specification = specify_truncate(widths);
-    for (const CostWeights& weights : {CostWeights(), kFewestFlights}) {
+    for (const CostWeights& weights : {CostWeights(), kFewestFlights, kLongGates}) {
       for (const GuardBit guard_bit : kGuardBitCases) {
         expect_exact(*create_ot_truncate_gate(widths, guard_bit, weights), specification);
       }
@@ -243,22 +244,27 @@ TEST(OtGateCostTest, GatesHaveTheDocumentedCosts) {
     EXPECT_EQ(gate->get_cost().count_ots(), ot_count);
     EXPECT_EQ(gate->get_cost().stored_bits, stored_bits);
   };
-  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}), {27, 111, 64, 19}, 49, {314, 404});
-  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent), {29, 115, 64, 19}, 51, {320, 412});
-  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kFewestFlights), {40, 261, 19}, 36,
-              {445, 596});
-  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles), {28, 145, 52, 19}, 44,
-              {331, 466});
-  constexpr RequantizeWidths kChecked{28, 12, 10, 28, RangeCheck::kUpper};
-  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent), {30, 128, 75, 20}, 54, {355, 449});
-  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent, kFewestFlights), {41, 277, 35}, 41, {490, 640});
-  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent, kLongGates), {31, 92, 29, 35, 14, 17}, 55,
-              {237, 307});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}), {24, 105, 74, 19}, 46, {325, 402});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent), {25, 111, 74, 19}, 47, {332, 414});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kFewestFlights), {40, 262, 19}, 36,
+              {446, 598});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles), {21, 123, 83, 19}, 41,
+              {360, 449});
+  const auto create_checked_gate = [](const CostWeights& weights) {
+    return create_ot_requantize_gate({28, 12, 10, 28, RangeCheck::kUpper}, GuardBit::kPresent, weights);
+  };
+  expect_cost(create_checked_gate({}), {26, 124, 85, 20}, 50, {367, 451});
+  expect_cost(create_checked_gate(kFewestFlights), {41, 278, 35}, 41, {491, 642});
+  expect_cost(create_checked_gate({.ot = 3 * kOnlineBitCost, .max_long_flight_count = 1}), {18, 95, 60, 60, 18}, 41,
+              {340, 382});
+  expect_cost(create_checked_gate({.ot = 3 * kOnlineBitCost, .max_long_flight_count = 2}), {18, 78, 28, 45, 38, 18}, 41,
+              {285, 359});
+  expect_cost(create_checked_gate(kLongGates), {17, 58, 24, 20, 40, 26, 18}, 49, {287, 275});
   expect_cost(create_ot_reduce_gate(8, 24, kFewestFlights), {8, 40, 15}, 9, {77, 94});
-  expect_cost(create_ot_truncate_gate({8, 24, 27}), {8, 19, 9, 29}, 14, {68, 99});
-  expect_cost(create_ot_truncate_gate({10, 15}), {10, 23, 13, 14}, 17, {66, 80});
-  expect_cost(create_ot_rectify_gate(15), {14, 54, 28, 1}, 22, {117, 130});
-  expect_cost(create_ot_widening_rectify_gate(12, 28), {10, 35, 27, 17}, 20, {122, 153});
+  expect_cost(create_ot_truncate_gate({8, 24, 27}), {6, 17, 12, 29}, 12, {70, 98});
+  expect_cost(create_ot_truncate_gate({10, 15}), {8, 22, 17, 14}, 14, {72, 83});
+  expect_cost(create_ot_rectify_gate(15), {10, 50, 38, 1}, 18, {129, 132});
+  expect_cost(create_ot_widening_rectify_gate(12, 28), {8, 34, 31, 17}, 17, {128, 156});
   expect_cost(create_ot_extend_gate(9, 28), {1, 19}, 1, {20, 38});
   expect_cost(create_ot_bit_product_gate(28), {1, 28}, 1, {29, 56});
 }

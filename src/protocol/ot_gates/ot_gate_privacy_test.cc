@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/testing/failed_check.h"
+#include "protocol/ot_gates/carry_planner.h"
 #include "protocol/ot_gates/catalog.h"
 #include "protocol/ot_gates/descriptions.h"
 #include "protocol/ot_gates/formula.h"
@@ -75,6 +76,11 @@ TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
       create_ot_truncate_gate({20, 16, 56}, GuardBit::kPresent),
       create_ot_bit_product_gate(38),
       create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent, kLongGates),
+      create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent,
+                                {.ot = 8 * kOnlineBitCost, .max_long_flight_count = 1}),
+      create_ot_requantize_gate({32, 10, 10, 32, RangeCheck::kLower}, GuardBit::kPresent, kLongGates),
+      create_ot_truncate_gate({10, 15}, GuardBit::kPresent, kLongGates),
+      create_ot_threshold_gate(14, 28, kLongGates),
       create_ot_requantize_gate({38, 16, 17, 38, RangeCheck::kBoth}, GuardBit::kPresent, kLongGates)};
   for (size_t index = 0; index < std::size(gates); ++index) {
     const ViewCheck check(*gates[index], GetParam());
@@ -86,6 +92,17 @@ TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
 }
 
 TEST_P(OtGatePrivacyTest, ViewsOfSmallGatesAreExactlyUniform) {
+  CarryPlanner planner(kFewestOnlineBits);
+  const auto one_bit = planner.choose_network({1});
+  const auto halved_digit = std::make_shared<const CarryNetwork>(
+      CarryNetwork{.kind = CarryNetwork::Kind::kHalvedDigit, .committed_bit_count = 2});
+  // Its low carry is selected, or joins the word.
+  const auto build_chained_gate = [&](size_t level_count) {
+    CarryNetwork middle = *planner.choose_network({1, 2, 1, 1});
+    middle.level_number = level_count;
+    const RequantizeChain chain{one_bit, std::make_shared<const CarryNetwork>(middle), {2}};
+    return build_ot_gate([&](OtGateBuilder& builder) { return describe_chained_requantize(builder, chain, 1); });
+  };
   const std::shared_ptr<const OtGate> gates[] = {
       create_ot_requantize_gate({4, 0, 1, 3}),
       create_ot_requantize_gate({5, 1, 1, 2}),
@@ -103,24 +120,23 @@ TEST_P(OtGatePrivacyTest, ViewsOfSmallGatesAreExactlyUniform) {
       create_ot_requantize_gate({4, 0, 1, 2}, GuardBit::kPresent, kFewestFlights),
       create_ot_truncate_gate({2, 2, 4}, GuardBit::kPresent),
       create_ot_reduce_gate(3, 6, kFewestFlights),
-      build_ot_gate([](OtGateBuilder& builder) {
-        return describe_long_requantize(builder, {{1}, {1}, {2}}, CarryLevels::kTwo, 2, 1);
-      }),
+      build_chained_gate(2),
+      build_chained_gate(3),
       build_ot_gate([](OtGateBuilder& builder) {  // Two equal words and a bit on one OT.
         const Commitment commitment = builder.commit_bit(builder.start_level(), extract_plane(builder.get_input(), 0));
         const Word first = builder.multiply_word(commitment, builder.get_input(), 5);
         builder.multiply_bit(commitment, commitment.bit);
         return first + builder.multiply_word(commitment, builder.get_input(), 5);
       }),
-      build_ot_gate([](OtGateBuilder& builder) {
-        return describe_requantize(builder, {{1}, {1}, {2}}, CarryLevels::kTwoHalved, 2);
+      build_ot_gate([&](OtGateBuilder& builder) {
+        return describe_requantize(builder, *one_bit, {{1}, {2}}, CarryLevels::kTwoHalved, 2);
       }),
-      build_ot_gate([](OtGateBuilder& builder) {
-        return describe_truncate(builder, {2, 2}, CarryLevels::kTwoHalved, 3, 3);
+      build_ot_gate([&](OtGateBuilder& builder) {
+        return describe_truncate(
+            builder, {.level_number = 2, .lower = planner.choose_network({2}), .digits = {halved_digit}}, 3, 3);
       }),
-      build_ot_gate([](OtGateBuilder& builder) {
-        return describe_truncate(builder, {2, 2}, CarryLevels::kOne, 3, 3);
-      })};
+      build_ot_gate(
+          [&](OtGateBuilder& builder) { return describe_truncate(builder, *planner.choose_network({4}), 3, 3); })};
   for (size_t index = 0; index < std::size(gates); ++index) {
     const ViewCheck check(*gates[index], GetParam());
     ASSERT_TRUE(check.is_enumerable()) << "gate " << index;

@@ -18,13 +18,10 @@ class ProductSum {
   // These send the early side's messages, so they precede the level's first compute_sum(). A `factor` of 0 sends
   // nothing.
   void add_constant(Bit bit, int64_t factor);
-  // A `bit_factor` takes two more bits. It requires an odd `factor`.
-  void add_product(Bit bit, Word word, int64_t factor, std::optional<Bit> bit_factor = {});
+  void add_product(Bit bit, Word word, int64_t factor);
 
   // Shares modulo 2^ring_bits.
   Word compute_sum();
-  // XOR shares of the XOR of each bit & bit_factor. Follows compute_sum().
-  Bit get_bit_sum() const { return bit_sum_; }
 
  private:
   struct Term {
@@ -33,7 +30,6 @@ class ProductSum {
     // Only of a product with a word.
     std::optional<OtIndex> late_ot;
     Word signed_word;
-    std::optional<Bit> bit_factor;
     Correction early_correction;
   };
 
@@ -44,7 +40,6 @@ class ProductSum {
   Side early_side_;
   unsigned ring_bits_;
   Word sum_;
-  Bit bit_sum_;
   std::vector<Term> terms_;
 };
 

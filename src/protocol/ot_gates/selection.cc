@@ -46,12 +46,22 @@ Selection::Selection(Formula& formula, Word word, unsigned ring_bits, bool has_c
     const Bit parity = builder_.get_choice(early_ots_[0]) ^ builder_.get_choice(early_ots_[1]);
     parity_ot_ = builder_.commit_bit(formula.get_early_side(), parity).ot_index;
   }
+  pending_ots_ = early_ots_;
+}
+
+void Selection::open_carry(Bit carry) {
+  builder_.open_choice(early_ots_.at(1), carry);
+  pending_ots_.pop_back();
 }
 
 std::vector<Word> Selection::compute_candidates(Bit selector, Bit carry) {
   const bool is_late = builder_.get_side() == builder_.get_receiver(late_ot_);
   const std::array openings{builder_.get_constant_bit(false), builder_.get_constant_bit(true)};
   const Bit parity = parity_ot_ ? builder_.read_opening(*parity_ot_) : openings[0];
+  std::vector<Bit> carry_openings(openings.begin(), openings.end());
+  if (pending_ots_.size() < early_ots_.size()) {
+    carry_openings = {builder_.read_opening(early_ots_[1])};
+  }
 
   // With partial = late_selector * word: selector * word = partial + early_selector * (word - 2 * partial).
   builder_.open_choice(late_ot_, selector);
@@ -83,7 +93,7 @@ std::vector<Word> Selection::compute_candidates(Bit selector, Bit carry) {
   }
   const Word local_share = share + convert_to_word(selector & carry);
   std::vector<Word> candidates;
-  for (const Bit carry_opening : openings) {
+  for (const Bit carry_opening : carry_openings) {
     for (const Bit selector_opening : openings) {
       Word candidate = local_share + builder_.share_product(corrections[0], selector_opening);
       candidate = candidate + builder_.share_product(corrections[1], carry_opening);
@@ -104,13 +114,14 @@ Word Selection::compute_result(Bit selector, Bit carry, Word addend, unsigned ou
   for (Word& candidate : candidates) {
     candidate = candidate + offset;
   }
-  for (size_t index = 0; index < early_ots_.size(); ++index) {
-    builder_.open_choice(early_ots_[index], index == 0 ? selector : carry);
+  for (size_t index = 0; index < pending_ots_.size(); ++index) {
+    builder_.open_choice(pending_ots_[index], index == 0 ? selector : carry);
   }
   if (!is_extended) {
-    return builder_.select_by_openings(early_ots_, candidates);
+    return builder_.select_by_openings(pending_ots_, candidates);
   }
-  return extend_candidates(builder_, builder_.get_receiver(late_ot_), candidates, early_ots_, ring_bits_, output_bits) +
+  return extend_candidates(builder_, builder_.get_receiver(late_ot_), candidates, pending_ots_, ring_bits_,
+                           output_bits) +
          builder_.share_one_word();
 }
 

@@ -27,6 +27,9 @@ class Selection {
   // Must precede the formula's first share_form().
   Selection(Formula& formula, Word word, unsigned ring_bits, bool has_carry, std::optional<Bit> selector_factor = {});
 
+  // For a carry that an earlier level has evaluated. Halves the candidates. Must precede share_form() too.
+  void open_carry(Bit carry);
+
   // Ignores `carry` unless `has_carry`. If output_bits > ring_bits, requires a result in [0, 2^(ring_bits - 1)].
   Word compute_result(Bit selector, Bit carry, Word addend, unsigned output_bits, std::optional<Bit> carry_factor = {});
   // XOR shares of (selector & selector_factor) ^ (carry & carry_factor), where an absent factor is 0. The first term
@@ -34,7 +37,7 @@ class Selection {
   Bit share_bit_products();
 
  private:
-  // This side's share for each value that the openings of `early_ots_` can take.
+  // This side's share for each value that the openings of `pending_ots_` can take.
   std::vector<Word> compute_candidates(Bit selector, Bit carry);
 
   OtGateBuilder& builder_;
@@ -42,9 +45,10 @@ class Selection {
   unsigned ring_bits_;
   std::optional<Bit> selector_factor_;
   std::optional<Bit> carry_factor_;
-  OtIndex late_ot_;                 // For the share of the selector at the formula's late side.
-  Correction late_correction_;      // The early side's word.
-  std::vector<OtIndex> early_ots_;  // For the early side's shares of the selector and of the carry.
+  OtIndex late_ot_;                   // For the share of the selector at the formula's late side.
+  Correction late_correction_;        // The early side's word.
+  std::vector<OtIndex> early_ots_;    // For the early side's shares of the selector and of the carry.
+  std::vector<OtIndex> pending_ots_;  // Those that are opened only in the last flight.
   // Committed to the XOR of the choices of `early_ots_`, so that their openings also derandomize it.
   std::optional<OtIndex> parity_ot_;
   std::vector<Correction> early_corrections_;  // On `early_ots_`, and then on `parity_ot_`.

@@ -12,7 +12,7 @@ namespace twinfer::protocol::testing {
 inline constexpr CostWeights kFewestFlights{.flight = uint64_t{1} << 40};
 inline constexpr CostWeights kFewestOnlineBits{.ot = 0, .dealer_bit = kOnlineBitCost / 12};
 inline constexpr CostWeights kSmallBundles{.ot = 7 * kOnlineBitCost, .dealer_bit = 4 * kOnlineBitCost};
-inline constexpr CostWeights kLongGates{.long_flight = 0};
+inline constexpr CostWeights kLongGates{.max_long_flight_count = kLongGateFlightCount};
 inline constexpr std::array kWeightCases{CostWeights(), kFewestFlights, kFewestOnlineBits, kSmallBundles, kLongGates};
 
 struct GateRunOptions {
