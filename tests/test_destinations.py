@@ -188,7 +188,8 @@ def test_refusing_destination_delays_no_other_and_is_named(site):
         for destination, status in {"pacs": "delivered", "pacs/summary": "delivered", "archive": "refused"}.items():
             wait_for_status(gateway, scan, destination, status)
         assert [report["destination"] for report in gateway.send_request("/v1/reports").json["reports"]] == ["archive"]
-        assert f"status A700 (PACS at 127.0.0.1:{archive.server.server_address[1]})" in read_log(gateway)
+        wait_until(lambda: f"A700 (PACS at 127.0.0.1:{archive.server.server_address[1]})" in read_log(gateway), 60)
+        assert gateway.get_metric('destination_attempts_total{destination="archive",outcome="failed"}') >= 1
         assert gateway.send_request("/v1/reports/drop?destination=archive", b"").status == 400
     finally:
         archive.select_status = lambda _: SUCCESS

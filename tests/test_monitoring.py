@@ -62,7 +62,8 @@ def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
     pages = "".join(fetch_text(node["metrics_url"]) for node in cluster.get_status()["nodes"])
     sample_names = set(re.findall(r"(?m)^\w+", pages))
     sample_names.add("twinfer_gateway_certificate_expiry_timestamp_seconds")  # See test_gateway_access.py.
-    sample_names.add("twinfer_gateway_dicom_report_attempts_total")  # Needs a PACS, so test_gateway_dicom.py reads it.
+    # These need a PACS, so test_destinations.py reads them.
+    sample_names |= {"twinfer_gateway_destination_attempts_total", "twinfer_gateway_destination_report_count"}
     sample_names.add("twinfer_gateway_overdue_report_count")  # Needs a PACS, so test_pacs_query.py reads it.
     sample_names |= {"twinfer_model_servable", "twinfer_gateway_request_seconds_bucket"}  # The next test has a model.
     sample_names.add("twinfer_gateway_canary_verdict")  # Needs a fault, so faults/test_canaries.py reads it.
