@@ -16,7 +16,7 @@ def test_scans_behind_running_scans_are_submitted_again(run_twinfer, start_clust
         flags = ["--cluster", cluster.file, "--model", "chest", "--json"]
         run_twinfer("infer", scans / "000.png", *flags)
         results = parse_json_lines(run_twinfer("infer", scans, *flags, "--deadline-s", 4, check=False).stdout)
-    assert [result["status"] for result in results] == ["succeeded"] * 12, results
+    assert [result["status"] for result in results] == ["succeeded"] * 12, str(results)
 
 
 def test_scans_of_a_suspended_process_are_submitted_again(run_twinfer, twinfer_binary, start_cluster, tmp_path):

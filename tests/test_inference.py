@@ -1,16 +1,13 @@
 """`twinfer infer` and `twinfer load` on local clusters."""
 
 import json
-import os
 import signal
 import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import onnxruntime
 import pytest
-from conftest import parse_json_lines
+from conftest import parse_json_lines, wait_until
 from gateway_client import Gateway
 from PIL import Image
 from small_models import compile_linear_model, write_scans
@@ -123,26 +120,28 @@ def test_load_sends_the_first_hospital_through_a_gateway(run_twinfer, start_clus
 
 @pytest.mark.needs_free_cores
 def test_load_survives_an_activation_and_a_server_crash(run_twinfer, start_cluster, scans, tmp_path):
+    def count_results(*pairs):
+        return sum(cluster.get_metric(f"pair{pair}-party0", "twinfer_succeeded_attempts_total") for pair in pairs)
+
     models = [compile_linear_model(run_twinfer, tmp_path, "linear", seed=seed) for seed in (1, 2)]
-    arguments = ["--verify", *models, "--model", "linear", "--rate", 10, "--duration-s", 12]
-    with start_cluster(pairs=2) as cluster, ThreadPoolExecutor() as executor:
+    with start_cluster(pairs=2) as cluster:
         versions = [cluster.publish_model(models[0])]
-        load = executor.submit(run_load, run_twinfer, cluster, scans, tmp_path / "history.jsonl", *arguments)
-        time.sleep(4)
-        versions.append(cluster.publish_model(models[1]))
-        os.kill(cluster.get_node("pair0-party1")["pid"], signal.SIGKILL)
-        summary, history = load.result()
-        pinned = run_twinfer(
-            "infer",
-            scans / "000.png",
-            "--cluster",
-            cluster.file,
-            "--model",
-            "linear",
-            "--version",
-            versions[0],
-            "--json",
-        )
+        flags = ["--cluster", cluster.file, "--model", "linear", "--json"]
+        workload = ["--scans", scans, "--verify", *models, "--rate", 10, "--duration-s", 900]
+        command = cluster.program.build_command("load", *flags, *workload, "--history", tmp_path / "history.jsonl")
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as load:
+            try:
+                wait_until(lambda: count_results(0, 1) >= 30, 120)
+                versions.append(cluster.publish_model(models[1]))
+                cluster.kill_node("pair0-party1")
+                expected_count = count_results(1) + 60
+                wait_until(lambda: count_results(1) >= expected_count, 120)
+            finally:
+                load.send_signal(signal.SIGINT)
+                output = load.communicate()[0]
+        pinned = run_twinfer("infer", scans / "000.png", *flags, "--version", versions[0])
+    assert load.returncode == 0, output
+    summary, history = json.loads(output), parse_json_lines((tmp_path / "history.jsonl").read_text())
     assert summary["succeeded_count"] == summary["submitted_count"]
     assert [history[0]["model_version"], history[-1]["model_version"]] == versions
     assert json.loads(pinned.stdout)["model_version"] == versions[0]

@@ -188,7 +188,9 @@ def clean_evidence(twinfer_binary, inputs, tmp_path_factory, request):
     flags = ["--dealers", request.param]
     with start_fault_cluster(twinfer_binary, tmp_path_factory.mktemp("clean"), inputs.models[0], 1, flags) as cluster:
         load = LoadRun(cluster, inputs, generate_trace(10, 4, seed=5), deadline_s=30)
+        wait_until(lambda: cluster.read_metrics("pair0-party0")["accepted_attempts_total"], 60, "a scan has started")
         cluster.publish_model(inputs.models[1])
+        load.submit_trace(generate_trace(10, 1, seed=6))  # The first trace may have ended before the activation.
         evidence = load.collect_evidence()
     assert find_violations(evidence) == {}
     return evidence
