@@ -98,6 +98,8 @@ def write_model(twinfer_binary, tmp_path):
 @pytest.fixture(scope="module")
 def replicated_postgres():
     with start_postgres(has_standby=True) as primary:
+        # A gateway's start fails after its default of 2 s, which only the tests of a failover need.
+        primary.url_query = "?connect_timeout=30"
         yield primary
 
 

@@ -43,6 +43,7 @@ class Postgres:
         self.log_file = directory / f"{name}.log"
         self.address = address
         self.url = f"postgresql://postgres@{address}/postgres"
+        self.url_query = ""  # For the URLs of create_database().
         self.process: subprocess.Popen[bytes] | None = None
         self.standby: Postgres | None = None
 
@@ -95,7 +96,8 @@ class Postgres:
         """Returns the URL of a new database, on both servers, whose owner has no other privilege."""
         name = f"spool_{uuid.uuid4().hex}"
         query_database(self.url, f"CREATE DATABASE {name} OWNER twinfer")
-        return f"postgresql://twinfer@{self.address}{f',{self.standby.address}' if self.standby else ''}/{name}"
+        hosts = f"{self.address},{self.standby.address}" if self.standby else self.address
+        return f"postgresql://twinfer@{hosts}/{name}{self.url_query}"
 
 
 @contextlib.contextmanager
