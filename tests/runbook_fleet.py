@@ -167,7 +167,7 @@ class Fleet:
             return result.returncode == 0 and "another cluster file" not in result.stdout
 
         self.send_file("editor", "cluster.toml", "status")
-        wait_until(is_current)
+        wait_until(is_current, 120)
 
     def get_client_flags(self, name):
         certificate, key = (

@@ -163,9 +163,11 @@ def test_matches_of_a_failed_query_confirm_nothing(gateway, monkeypatch, level, 
     index.add_instances(scan := create_scan())
     monkeypatch.setattr(index, "select_query_status", lambda query: status * (query.QueryRetrieveLevel == level))
     gateway.store_scans([scan])
-    assert f"C-FIND with status {status:04X}" in gateway.wait_for_deferral(scan)
+    # pynetdicom sends a further response after a warning, which fails the association's next query.
+    wait_until(lambda: f"C-FIND with status {status:04X}" in gateway.wait_for_deferral(scan), 120)
     monkeypatch.undo()
     wait_for_instances(gateway, scan)
+    wait_until(lambda: not gateway.pacs.server.active_associations, 60)
 
 
 @pytest.mark.parametrize(("match_count", "comment_length"), [(1025, 0), (1, 20_000)])

@@ -32,7 +32,8 @@ class SpoolFixture : public ::testing::Test {
     options_ = {.data_directory = directory_, .clock = [this] { return database_time_.load(); }};
     if (const char* url = std::getenv("TWINFER_TEST_DATABASE_URL")) {
       const std::string schema = "test_" + RequestId::generate(get_system_random()).to_hex();
-      options_.database_url = fmt::format("{}?options=-csearch_path%3D{}", url, schema);
+      const char separator = std::string_view(url).find('?') == std::string_view::npos ? '?' : '&';
+      options_.database_url = fmt::format("{}{}options=-csearch_path%3D{}", url, separator, schema);
       options_.key_file = directory_ / "shared.key";
       TWINFER_CHECK(SpoolKey::create_file(options_.key_file).is_ok());
       const auto connection = *open_spool_connection(options_);
