@@ -269,7 +269,7 @@ class Tuner {
     if (is_limited_by_rings(allocate_bits(graph_, ranges, sensitivity, limits))) {
       return std::nullopt;
     }
-    Result<TunedModel> tuned = search_allocations(ranges, sensitivity, std::move(limits));
+    Result<TunedModel> tuned = search_allocations(ranges, sensitivity, std::move(limits), /*needs_spare_bits=*/true);
     return tuned.is_ok() && !tuned->is_limited_by_rings ? std::optional(*std::move(tuned)) : std::nullopt;
   }
 
@@ -282,8 +282,8 @@ class Tuner {
   }
 
   // Allocates again until the assumed error factor covers the measured one.
-  Result<TunedModel> search_allocations(const Ranges& ranges, const Sensitivity& sensitivity,
-                                        AllocationLimits limits) const {
+  Result<TunedModel> search_allocations(const Ranges& ranges, const Sensitivity& sensitivity, AllocationLimits limits,
+                                        bool needs_spare_bits = false) const {
     std::optional<TunedModel> fallback;
     for (int allocation_count = 1;; ++allocation_count) {
       options_.report_progress("Choosing bit widths", 0, validation_samples_.size());
@@ -314,8 +314,15 @@ class Tuner {
                           summarize_errors(errors).max_score_error, graph_.nodes[allocation.noisiest_node].name);
       }
       // The steps grow, because the ratio differs between allocations.
+      const double failed_factor = limits.error_factor;
       limits.error_factor =
           is_reachable ? factor * std::pow(kMinErrorFactorStep, allocation_count * allocation_count) : safe_factor;
+      // The caller would discard an allocation that the rings limit, so a smaller step is the only one that can
+      // succeed.
+      while (needs_spare_bits && limits.error_factor > failed_factor * kMinErrorFactorStep &&
+             is_limited_by_rings(allocate_bits(graph_, ranges, sensitivity, limits))) {
+        limits.error_factor = std::sqrt(limits.error_factor * failed_factor);
+      }
     }
   }
 
