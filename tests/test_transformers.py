@@ -145,6 +145,19 @@ def test_transformer_matches_onnx_runtime(name, evaluate_onnx, assert_scores, tm
     assert_scores(path)
 
 
+@pytest.mark.parametrize("has_other_reader", [False, True])
+def test_residual_stream_is_centered_by_its_weights(has_other_reader, assert_scores, run_twinfer, tmp_path):
+    builder = TransformerBuilder()
+    tokens = builder.add_tokens()
+    hidden = builder.add_node("Relu", builder.add_linear(builder.add_layer_normalization(tokens)))
+    stream = builder.add_layer_normalization(builder.add_node("Add", tokens, builder.add_linear(hidden)))
+    if has_other_reader:
+        stream = builder.add_node("Add", stream, tokens)
+    output = builder.add_linear(builder.add_node("Gather", stream, builder.add_integers(1), axis=1), 3)
+    assert_scores(builder.save_model(tmp_path / "model.onnx", output))
+    assert ("/center" in run_twinfer("model", "inspect", tmp_path / "model.twm").stdout) == has_other_reader
+
+
 def test_dilated_windows_and_infinite_masks_are_refused(get_refusal, tmp_path):
     assert "windows of adjacent ones" in get_refusal(SwinBuilder().save_swin(tmp_path / "model.onnx", is_dilated=True))
     assert "mask with -100" in get_refusal(SwinBuilder(mask_value=-1e9).save_swin(tmp_path / "model.onnx"))

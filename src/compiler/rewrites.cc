@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "compiler/centering_folding.h"
 #include "compiler/folding.h"
 #include "compiler/graph_rebuild.h"
 
@@ -144,7 +145,7 @@ Graph add_truncations(Graph graph) {
 }  // namespace
 
 Graph rewrite_graph(Graph graph) {
-  Graph distributed = distribute_affine_maps(fold_adjacent_nodes(std::move(graph)));
+  Graph distributed = distribute_affine_maps(fold_centerings(fold_adjacent_nodes(std::move(graph))));
   return add_truncations(form_linear_trees(convert_pooled_shortcuts(fold_adjacent_nodes(std::move(distributed)))));
 }
 

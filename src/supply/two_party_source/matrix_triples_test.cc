@@ -246,8 +246,8 @@ TEST(MatrixTriplesTest, AShiftedKeyRevealsNoActivation) {
     const bool is_half_ring = trial % 2 == 1;
     success_count += attack.guess_activation(is_half_ring) == is_half_ring ? 1 : 0;
   }
-  // Six deviations of a fair coin. With one u for both Products, 98% or more of the guesses are right.
-  EXPECT_NEAR(success_count, kTrialCount / 2, 42);
+  // Six deviations of a fair coin. With one u for both Products, nearly all guesses are right.
+  EXPECT_NEAR(success_count, kTrialCount / 2.0, 42);
 }
 
 // Equal secrets or masks would leave the results exact.
