@@ -259,6 +259,13 @@ class AttentionGraphBuilder(SmoothGraphBuilder):
         scores = self.add_node(self.draw_item("Softmax", "LogSoftmax"), logits, axis=1)
         return self.add_convolution(scores, 4, 3, 1, 1), (4, *shape[1:])
 
+    def add_head(self, tensor):
+        """Half of the heads read only the first position, like a class token."""
+        if self.draw_item(False, True):
+            return super().add_head(tensor)
+        first = self.add_node("Flatten", self.add_slice(self.add_slice(tensor, 0, 1, 2), 0, 1, 3))
+        return self.add_node("Gemm", first, self.add_weights(3, self.shapes[tensor][0]), transB=1)
+
     def list_operations(self, has_selections):
         operations = [self.add_attention, self.add_attention, self.add_roll, self.add_patch_merging] * 3
         operations += [self.add_instance_normalization, self.add_inner_softmax]

@@ -158,6 +158,13 @@ def test_residual_stream_is_centered_by_its_weights(has_other_reader, assert_sco
     assert ("/center" in run_twinfer("model", "inspect", tmp_path / "model.twm").stdout) == has_other_reader
 
 
+def test_last_attention_has_only_the_query_of_the_class_token(compile_model, run_twinfer, tmp_path):
+    compile_model(TransformerBuilder().save_transformer(tmp_path / "model.onnx"))
+    table = run_twinfer("model", "inspect", tmp_path / "model.twm").stdout
+    assert f" {HEAD_COUNT}x{TOKEN_COUNT}x1 " in table
+    assert f" {HEAD_COUNT}x{TOKEN_COUNT}x{TOKEN_COUNT} " not in table
+
+
 def test_dilated_windows_and_infinite_masks_are_refused(get_refusal, tmp_path):
     assert "windows of adjacent ones" in get_refusal(SwinBuilder().save_swin(tmp_path / "model.onnx", is_dilated=True))
     assert "mask with -100" in get_refusal(SwinBuilder(mask_value=-1e9).save_swin(tmp_path / "model.onnx"))

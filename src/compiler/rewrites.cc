@@ -5,6 +5,7 @@
 #include "compiler/centering_folding.h"
 #include "compiler/folding.h"
 #include "compiler/graph_rebuild.h"
+#include "compiler/token_pruning.h"
 
 namespace twinfer::compiler {
 namespace {
@@ -145,6 +146,7 @@ Graph add_truncations(Graph graph) {
 }  // namespace
 
 Graph rewrite_graph(Graph graph) {
+  graph = prune_unread_tokens(std::move(graph));
   Graph distributed = distribute_affine_maps(fold_centerings(fold_adjacent_nodes(std::move(graph))));
   return add_truncations(form_linear_trees(convert_pooled_shortcuts(fold_adjacent_nodes(std::move(distributed)))));
 }

@@ -5,7 +5,7 @@
 
 namespace twinfer::compiler {
 
-// Removes unused nodes, applies the rewrites of folding.h and centering_folding.h, and establishes:
+// Removes unused nodes, applies the rewrites of token_pruning.h, folding.h and centering_folding.h, and establishes:
 // - A linear node has one consumer: an Add, an activation or an output. So each activation and each output is the root
 //   of a tree of linear nodes, which is accumulated at one scale.
 // - The leaves of a tree are convolutions and shortcuts. A shortcut is an activation, or max pools of one.
