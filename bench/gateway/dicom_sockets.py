@@ -114,10 +114,12 @@ def derive_study_uid(patient_id: str) -> str:
 
 
 def encode_match(query: bytes) -> bytes:
-    """Returns an IMAGE query as it is, and the UID and the Patient ID for a STUDY query."""
+    """Returns an IMAGE query as it is, the UID and the Patient ID for a STUDY query by UID, and otherwise nothing."""
     if b"CS\6\0STUDY " not in query:
         return query
     study_element = query[query.index(struct.pack("<HH", 0x20, 0xD) + b"UI") :]
+    if b"2.25." not in study_element:
+        return b""
     number = int(study_element.rstrip(b"\0").rpartition(b".")[2])
     patient_id = number.to_bytes((number.bit_length() + 7) // 8)
     patient_id += b" " * (len(patient_id) % 2)
@@ -166,11 +168,11 @@ class PacsAssociation(socketserver.StreamRequestHandler):
 
     def answer_query(self, message_id: bytes, query: bytes) -> None:
         fields = {0x100: b"\x20\x80", 0x120: message_id}
-        self.wfile.write(
-            encode_command_pdu(fields | {0x800: b"\1\0", 0x900: b"\0\xff"}, QUERY_CONTEXT_ID)
-            + encode_data_pdu(encode_match(query), LAST_DATA_FRAGMENT, QUERY_CONTEXT_ID)
-            + encode_command_pdu(fields | {0x800: b"\1\1", 0x900: b"\0\0"}, QUERY_CONTEXT_ID)
-        )
+        response = b""
+        if match := encode_match(query):
+            response += encode_command_pdu(fields | {0x800: b"\1\0", 0x900: b"\0\xff"}, QUERY_CONTEXT_ID)
+            response += encode_data_pdu(match, LAST_DATA_FRAGMENT, QUERY_CONTEXT_ID)
+        self.wfile.write(response + encode_command_pdu(fields | {0x800: b"\1\1", 0x900: b"\0\0"}, QUERY_CONTEXT_ID))
 
     def answer_report(self, message_id: bytes, report: bytes) -> None:
         is_refused = REFUSED_PATIENT_ID.encode() in report

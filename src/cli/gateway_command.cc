@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
@@ -32,6 +33,10 @@ class GatewayService final : public node::NodeService {
 };
 
 Status run_gateway(const std::string& config_path) {
+  // An overlay's buffers then reuse their pages, in place of 2,000 page faults.
+  constexpr int kMaxHeapAllocationBytes = 8 << 20;
+  mallopt(M_MMAP_THRESHOLD, kMaxHeapAllocationBytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMaxHeapAllocationBytes);
   TWINFER_ASSIGN_OR_RETURN(const gateway::GatewayConfig config, gateway::load_gateway_config(config_path));
   return node::run_node_process(
       config.node, load_node_file<gateway::load_gateway_config>,

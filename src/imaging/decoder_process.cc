@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -20,9 +21,6 @@ namespace {
 
 constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength * kMaxTensorSideLength +
                                         size_t{4} * kMaxPreviewSideLength * kMaxPreviewSideLength;
-
-// The default of 208 kB would switch between the two processes over 100 times for one radiograph.
-constexpr int kSendBufferByteCount = 4 << 20;
 
 // Returns false if no time remains. A call that outlasts its poll timeout was suspended, and counts as that timeout.
 bool wait_for_socket(pollfd descriptor, Duration* remaining_time) {
@@ -79,6 +77,11 @@ bool receive_bytes(int socket, void* data, size_t byte_count, Duration* remainin
   });
 }
 
+void enlarge_send_buffer(int socket) {
+  constexpr int kSendBufferByteCount = 4 << 20;
+  setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kSendBufferByteCount, sizeof(kSendBufferByteCount));
+}
+
 Status DecoderProcess::start_process_if_stopped() {
   // An idle process is readable only if it has died, which is not the next file's fault.
   if (pollfd descriptor = {socket_, POLLIN}; process_id_ != 0 && poll(&descriptor, 1, 0) == 0) {
@@ -117,7 +120,7 @@ Status DecoderProcess::start_process() {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_start_error(errno);
   }
-  setsockopt(sockets[0], SOL_SOCKET, SO_SNDBUF, &kSendBufferByteCount, sizeof(kSendBufferByteCount));
+  std::ranges::for_each(sockets, enlarge_send_buffer);
   std::vector<char*> arguments;
   arguments.reserve(options_.command.size() + 1);
   for (const std::string& argument : options_.command) {

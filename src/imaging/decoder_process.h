@@ -32,6 +32,9 @@ struct DecoderResponse {
 bool send_bytes(int socket, const void* data, size_t byte_count, Duration* remaining_time = nullptr);
 bool receive_bytes(int socket, void* data, size_t byte_count, Duration* remaining_time = nullptr);
 
+// The default of 208 kB would switch between two processes over 100 times for one radiograph.
+void enlarge_send_buffer(int socket);
+
 // Unless `process_id` is 0, kills and reaps that child, closes `socket` and resets `process_id`. Returns the wait
 // status.
 int stop_child_process(pid_t& process_id, int socket);

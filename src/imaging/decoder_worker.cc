@@ -1,5 +1,6 @@
 #include "imaging/decoder_worker.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -8,9 +9,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
-#include <cstring>
 
 #include "imaging/system_call_filter.h"
 
@@ -20,15 +21,25 @@ namespace {
 // Ends a worker that is still decoding after the pool's process has died. Above any DecoderPoolOptions::timeout in use.
 constexpr unsigned kOrphanTimeoutS = 600;
 
+// Passes references to the kernel's pages, so no byte enters this process. The pipe ends with the call, so no worker
+// inherits it.
 bool forward_bytes(int source, int destination, size_t byte_count) {
-  std::array<char, size_t{64} << 10> buffer{};
-  bool is_complete = true;
-  for (size_t offset = 0; is_complete && offset < byte_count; offset += buffer.size()) {
-    const size_t size = std::min(buffer.size(), byte_count - offset);
-    is_complete = receive_bytes(source, buffer.data(), size) && send_bytes(destination, buffer.data(), size);
+  constexpr int kPipeByteCount = 1 << 20;
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0) {
+    return false;
   }
-  explicit_bzero(buffer.data(), buffer.size());
-  return is_complete;
+  fcntl(ends[1], F_SETPIPE_SZ, kPipeByteCount);  // The default size also works.
+  size_t received_count = 0;
+  size_t sent_count = 0;
+  for (ssize_t count = 1; count > 0 && sent_count < byte_count;) {
+    const bool is_empty = received_count == sent_count;
+    count = TEMP_FAILURE_RETRY(is_empty ? splice(source, nullptr, ends[1], nullptr, byte_count - sent_count, 0)
+                                        : splice(ends[0], nullptr, destination, nullptr, received_count - sent_count, 0));
+    (is_empty ? received_count : sent_count) += std::max<ssize_t>(count, 0);
+  }
+  std::ranges::for_each(ends, close);
+  return sent_count == byte_count;
 }
 
 [[noreturn]] void exit_with_wait_status(int wait_status) {
@@ -56,10 +67,13 @@ void exit_if_worker_is_suspended(int /*signal_number*/) {
 char DecoderWorker::restart_worker() {
   stop_worker();
   std::ignore = std::signal(SIGCHLD, exit_if_worker_is_suspended);
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);  // splice() has no MSG_NOSIGNAL.
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()) != 0) {
     return 0;
   }
+  enlarge_send_buffer(sockets[0]);
+  enlarge_send_buffer(sockets[1]);
   const pid_t parent_id = getpid();
   const pid_t process_id = fork();
   if (process_id == 0) {

@@ -1,7 +1,7 @@
 // A sandboxed fork of a decoder process, which answers one request.
 //
 // A file that compromises a worker reaches no other file: the worker has neither the pool's socket nor any memory of an
-// earlier worker, and is killed after its response. Its parent only forwards bytes, and wipes them.
+// earlier worker, and is killed after its response. Its parent only splices bytes, and never has them in memory.
 #pragma once
 
 #include <functional>

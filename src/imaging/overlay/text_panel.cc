@@ -182,8 +182,12 @@ Result<Image> TextPanel::render_rows(std::span<const TextRow> rows, uint32_t min
     top += std::max(cell->height, row.value.empty() ? 0 : character_cells_[0][0].height) + kRowGap;
   }
   Image panel = allocate_image(std::max<uint32_t>(top + kMargin, min_height), kPanelWidth, 3);
-  for (auto sample = panel.samples.begin(); sample != panel.samples.end();) {
-    sample = std::ranges::copy(kBackgroundColour, sample).out;
+  const size_t row_size = panel.get_row_size();
+  for (size_t index = 0; index < row_size; ++index) {
+    panel.samples[index] = kBackgroundColour[index % kBackgroundColour.size()];
+  }
+  for (size_t row = 1; row < panel.height; ++row) {
+    std::copy_n(panel.samples.data(), row_size, &panel.samples[row * row_size]);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
     const auto [cell, row_top] = cells_and_tops[index];
