@@ -1,7 +1,7 @@
 find_package(PNG REQUIRED)
 find_package(JPEG REQUIRED)
 pkg_check_modules(EXIF REQUIRED IMPORTED_TARGET GLOBAL libexif)
-pkg_check_modules(CODECS REQUIRED IMPORTED_TARGET GLOBAL charls libopenjp2 libtiff-4)
+pkg_check_modules(CODECS REQUIRED IMPORTED_TARGET GLOBAL charls libopenjp2 libtiff-4 libzstd)
 pkg_check_modules(PANGO REQUIRED IMPORTED_TARGET GLOBAL pangocairo glib-2.0)
 pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET GLOBAL libseccomp)
 

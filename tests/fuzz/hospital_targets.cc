@@ -38,10 +38,10 @@ void run_study_file(std::string_view input) {
 }
 
 void run_preview(std::string_view input) {
-  for (const PreviewCoding coding : {PreviewCoding::kRaw, PreviewCoding::kJpegLs}) {
+  for (const PreviewCoding coding : {PreviewCoding::kRaw, PreviewCoding::kResiduals, PreviewCoding::kJpegLs}) {
     if (const auto preview = imaging::decode_preview(input, coding); preview.is_ok()) {
-      const std::string encoded = imaging::encode_preview(*preview, PreviewCoding::kJpegLs);
-      TWINFER_CHECK(imaging::decode_preview(encoded, PreviewCoding::kJpegLs).is_ok());
+      const std::string encoded = imaging::encode_preview(*preview, coding);
+      TWINFER_CHECK(imaging::decode_preview(encoded, coding).is_ok());
       imaging::resize_long_side(preview->image, 32);
     }
   }
@@ -50,6 +50,7 @@ void run_preview(std::string_view input) {
 std::vector<std::string> create_previews() {
   const imaging::Preview preview = {imaging::allocate_image(4, 6, 3), 40, 60};
   return {imaging::encode_preview(preview, PreviewCoding::kRaw),
+          imaging::encode_preview(preview, PreviewCoding::kResiduals),
           imaging::encode_preview(preview, PreviewCoding::kJpegLs)};
 }
 

@@ -15,7 +15,7 @@ class PreviewCache {
  public:
   static constexpr size_t kMaxEntryCount = 16;
 
-  // `encoded` has imaging::PreviewCoding::kJpegLs. The result is ready, or another thread is computing it.
+  // `encoded` is from the spool. The result is ready, or another thread is computing it.
   std::shared_future<Result<imaging::Preview>> decode_preview(const std::string& encoded) {
     std::unique_lock lock(mutex_);
     if (const auto entry = std::ranges::find(entries_, encoded, &Entry::first); entry != entries_.end()) {
@@ -27,7 +27,7 @@ class PreviewCache {
     std::promise<Result<imaging::Preview>> promise;
     auto preview = entries_.emplace_back(encoded, promise.get_future()).second;
     lock.unlock();
-    promise.set_value(imaging::decode_preview(encoded, imaging::PreviewCoding::kJpegLs));
+    promise.set_value(imaging::decode_preview(encoded, imaging::find_stored_coding(encoded)));
     return preview;
   }
 

@@ -7,12 +7,11 @@
 #include <memory>
 
 #include "imaging/dicom/orientation.h"
+#include "imaging/overlay/residual_coding.h"
 #include "imaging/resize.h"
 
 namespace twinfer::imaging {
 namespace {
-
-constexpr int kMaxLevelError = 2;
 
 // Little-endian, and followed by the samples. See docs/formats.md.
 struct Header {
@@ -26,7 +25,7 @@ struct Header {
   uint8_t is_transposed;
 };
 
-std::string compress_samples(const Image& image) {
+std::string compress_jpeg_ls(const Image& image) {
   charls::jpegls_encoder encoder;
   encoder.frame_info({image.width, image.height, 8, static_cast<int32_t>(image.channel_count)})
       .near_lossless(kMaxLevelError)
@@ -109,9 +108,18 @@ std::string encode_preview(const Preview& preview, PreviewCoding coding) {
                          uint8_t(change.reverses_rows),
                          uint8_t(change.reverses_columns),
                          uint8_t(change.is_transposed)};
-  return std::string(reinterpret_cast<const char*>(&header), sizeof(header))
-      .append(coding == PreviewCoding::kRaw ? std::string(image.samples.begin(), image.samples.end())
-                                            : compress_samples(image));
+  std::string encoded(reinterpret_cast<const char*>(&header), sizeof(header));
+  if (coding == PreviewCoding::kRaw) {
+    encoded.append(reinterpret_cast<const char*>(image.samples.data()), image.samples.size());
+  } else {
+    encoded += coding == PreviewCoding::kResiduals ? compress_residuals(image) : compress_jpeg_ls(image);
+  }
+  return encoded;
+}
+
+PreviewCoding find_stored_coding(std::string_view encoded) {
+  const bool has_jpeg_marker = encoded.substr(std::min(encoded.size(), sizeof(Header))).starts_with("\xff\xd8");
+  return has_jpeg_marker ? PreviewCoding::kJpegLs : PreviewCoding::kResiduals;
 }
 
 Result<Preview> decode_preview(std::string_view encoded, PreviewCoding coding) {
@@ -126,6 +134,10 @@ Result<Preview> decode_preview(std::string_view encoded, PreviewCoding coding) {
   Image image = allocate_image(header.height, header.width, header.channel_count);
   if (coding == PreviewCoding::kRaw) {
     image.samples.assign(encoded.begin(), encoded.end());
+  } else if (coding == PreviewCoding::kResiduals) {
+    if (!decompress_residuals(encoded, image)) {
+      return damage;
+    }
   } else {
     try {
       charls::jpegls_decoder::decode(encoded, image.samples, image.samples.size());

@@ -14,6 +14,8 @@ struct Preview {
   uint32_t source_height = 0;
   uint32_t source_width = 0;
   Reorientation reorientation;  // From the pixels as a viewer shows the file to `image`.
+
+  bool operator==(const Preview&) const = default;
 };
 
 // `image` is the decoded `file_contents`.
@@ -24,8 +26,13 @@ Image resize_long_side(const Image& image, uint32_t length);
 
 enum class PreviewCoding : uint8_t {
   kRaw,
-  kJpegLs,  // Changes each sample by at most 2 levels.
+  // These two change each sample by at most 2 levels.
+  kResiduals,
+  kJpegLs,  // In the spools of releases up to 0.2.1.
 };
+
+// kResiduals or kJpegLs, for a preview that has one of them.
+PreviewCoding find_stored_coding(std::string_view encoded);
 
 std::string encode_preview(const Preview& preview, PreviewCoding coding);
 Result<Preview> decode_preview(std::string_view encoded, PreviewCoding coding);
