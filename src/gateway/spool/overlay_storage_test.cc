@@ -48,6 +48,43 @@ class OverlayStorageTest : public testing::SpoolFixture {
   }
 };
 
+// The rate and the limit have the same scale. Each of the three maps has 64 cells, more than ResNet-18's 49.
+TEST_F(OverlayStorageTest, DefaultLimitHoldsAWeekOf200000ScansADay) {
+  constexpr size_t kScale = 5000;
+  constexpr size_t kDailyCount = 200'000 / kScale;
+  options_.result_limit_bytes /= kScale;
+  reopen_spool();
+  model::Manifest manifest = models_[0].version->manifest;
+  for (size_t index = 0; index < 3; ++index) {
+    manifest.program.outputs.push_back({.tensor = 0});
+    manifest.outputs.push_back({.map_labels = {fmt::format("map{}", index)}});
+  }
+  const auto version = *model::create_version(manifest, {});
+  std::vector<RequestId> ids;
+  for (size_t day = 0; day < 14; ++day) {
+    for (size_t index = 0; index < kDailyCount; ++index) {
+      const std::string uid = fmt::format("2.25.{:059}", ids.size());
+      NewRequest request = create_request({.delivery_context = uid, .identity = {uid, uid}});
+      request.record.version = version;
+      wire::ImageIdentifiers& image = *request.origin.mutable_identifiers();
+      for (std::string* field : {image.mutable_patient_id(), image.mutable_study_instance_uid(),
+                                 image.mutable_series_instance_uid(), image.mutable_sop_instance_uid()}) {
+        *field = uid;
+      }
+      ASSERT_TRUE(spool_->get_admission().add_request(request).is_ok()) << "day " << day;
+      ASSERT_TRUE(store_outcome(claim_requests().at(0), Logits(model::get_output_element_count(manifest.program), 1)));
+      ids.push_back(request.record.id);
+    }
+    ASSERT_EQ(deliver_reports().size(), kDailyCount);
+    advance_clock(std::chrono::hours(24) - std::chrono::seconds(1));
+    ASSERT_TRUE(spool_->run_maintenance().is_ok());
+    const auto is_stored = [&](RequestId id) { return spool_->read_request(id).is_ok(); };
+    const std::span retained_ids = std::span(ids).last(std::min(ids.size(), 7 * kDailyCount));
+    ASSERT_TRUE(std::ranges::all_of(retained_ids, is_stored)) << "day " << day;
+    ASSERT_EQ(std::ranges::count_if(ids, is_stored), retained_ids.size()) << "day " << day;
+  }
+}
+
 TEST_F(OverlayStorageTest, BacklogWhoseHeatMapsExceedItsInputsStaysWithinItsPartOfTheLimit) {
   options_.result_limit_bytes = 256 << 10;
   reopen_spool();
