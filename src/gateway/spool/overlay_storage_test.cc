@@ -76,7 +76,7 @@ TEST_F(OverlayStorageTest, DefaultLimitHoldsAWeekOf200000ScansADay) {
       ids.push_back(request.record.id);
     }
     ASSERT_EQ(deliver_reports().size(), kDailyCount);
-    advance_clock(std::chrono::hours(24) - std::chrono::seconds(1));
+    advance_clock(std::chrono::hours(23));  // The margin is for PostgreSQL's clock, which also runs.
     ASSERT_TRUE(spool_->run_maintenance().is_ok());
     const auto is_stored = [&](RequestId id) { return spool_->read_request(id).is_ok(); };
     const std::span retained_ids = std::span(ids).last(std::min(ids.size(), 7 * kDailyCount));
