@@ -28,7 +28,7 @@ def encode_dicom(pixels: np.ndarray) -> bytes:
     return b"".join(struct.pack("<HHI", *tag, len(value)) + value for tag, value in sorted(elements.items()))
 
 
-def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False, name: str = "linear") -> None:
+def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False, name: str = "linear", extra_flags: Sequence[str] = ()) -> None:
     """Writes NAME.twm. Each name has other weights."""
     generator = np.random.default_rng(1 if name == "linear" else list(name.encode()))
     nodes = [helper.make_node("AveragePool", ["image"], ["pooled"], kernel_shape=[8, 8], strides=[8, 8])]
@@ -60,7 +60,7 @@ def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False, na
     flags = ["--name", name, "--calibration", directory / "calibration", "--output", directory / f"{name}.twm"]
     flags += ["--input-range", "0,1", "--output-activation", "softmax", "--labels", "normal,bacterial,viral"]
     flags += ["--heat-maps", "--thresholds", "none,0,0"] if has_heat_maps else []
-    Program(binary).run_command("model", "compile", directory / "linear.onnx", *flags)
+    Program(binary).run_command("model", "compile", directory / "linear.onnx", *flags, *extra_flags)
 
 
 @contextlib.contextmanager

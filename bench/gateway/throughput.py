@@ -78,8 +78,9 @@ def measure_rate(options: argparse.Namespace, load: ImageLoad, pacs: Pacs, name:
 def start_site(options: argparse.Namespace, directory: Path, url: str) -> Iterator[tuple[list[Json], Pacs]]:
     """Yields the gateways and their PACS. An empty `url` selects SQLite."""
     names = ["linear", *(f"model{index}" for index in range(1, options.model_count))]
-    for name in names:
-        compile_model(options.binary, directory, has_heat_maps=True, name=name)
+    for index, name in enumerate(names):
+        flags = ["--crop-fraction", f"{1 - index / 50}"] if options.distinct_preprocessing and index > 0 else []
+        compile_model(options.binary, directory, has_heat_maps=True, name=name, extra_flags=flags)
     with start_pacs() as pacs:
         pacs.keeps_overlays = False
         settings = [setting for setting in describe_pacs(pacs) if not setting.startswith("dicom.model=")]
@@ -118,6 +119,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--model-count", type=int, default=1)
+    parser.add_argument("--distinct-preprocessing", action="store_true", help="each model crops another fraction")
     parser.add_argument("--gateways", type=int, default=1, help="more than one needs PostgreSQL")
     parser.add_argument("--gateway-cores", type=int, default=8, help="for each")
     parser.add_argument("--database-round-trip-ms", type=float, help="selects PostgreSQL with a synchronous standby")

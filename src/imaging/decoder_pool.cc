@@ -3,7 +3,6 @@
 #include <malloc.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <future>
 
 #include "imaging/decoder_process.h"
@@ -19,6 +18,62 @@ constexpr size_t kTypicalHeaderByteCount = size_t{128} << 10;
 constexpr int kRetainedHeapByteCount = 128 << 20;
 constexpr int kMaxHeapAllocationByteCount = 32 << 20;
 
+void append_part(std::string& payload, std::string_view part, bool is_error = false) {
+  const DecoderResponse header = {static_cast<uint32_t>(part.size()), is_error};
+  payload.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(part);
+}
+
+// Removes the part from `payload`.
+Result<std::string_view> take_part(std::string_view& payload) {
+  DecoderResponse header;
+  payload.remove_prefix(payload.copy(reinterpret_cast<char*>(&header), sizeof(header)));
+  const std::string_view part = payload.substr(0, header.payload_byte_count);
+  payload.remove_prefix(part.size());
+  if (header.is_error != 0) {
+    return Error{ErrorCode::kInvalidArgument, std::string(part)};
+  }
+  return part;
+}
+
+// A preview is uncompressed, so that no codec in the pool's process reads what a child has written.
+std::string serialize_pixel_results(const PixelResults& results) {
+  std::string payload;
+  const Preview* last_preview = nullptr;
+  for (const Result<PreprocessedImage>& result : results) {
+    if (!result.is_ok()) {
+      append_part(payload, result.get_error().message, /*is_error=*/true);
+      continue;
+    }
+    append_part(payload, {reinterpret_cast<const char*>(result->pixels.data()), result->pixels.size() * sizeof(float)});
+    if (const Preview* preview = result->preview.get()) {
+      const bool is_repeated = std::exchange(last_preview, preview) == preview;
+      append_part(payload, is_repeated ? "" : encode_preview(*preview, PreviewCoding::kRaw));
+    }
+  }
+  return payload;
+}
+
+Result<PreprocessedImage> take_pixel_result(std::string_view& payload, const PixelTask& task,
+                                            std::shared_ptr<const Preview>& last_preview) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string_view values, take_part(payload));
+  const Preprocessing& preprocessing = task.preprocessing;
+  PixelTensor tensor(size_t{preprocessing.height} * preprocessing.width * preprocessing.channel_count);
+  if (values.size() != tensor.size() * sizeof(float)) {
+    return make_error(ErrorCode::kInvalidArgument, "the decoder returned {} bytes for a tensor of {} values",
+                      values.size(), tensor.size());
+  }
+  values.copy(reinterpret_cast<char*>(tensor.data()), values.size());
+  if (!task.needs_preview) {
+    return PreprocessedImage{std::move(tensor)};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const std::string_view encoded, take_part(payload));
+  if (!encoded.empty() || last_preview == nullptr) {
+    TWINFER_ASSIGN_OR_RETURN(Preview preview, decode_preview(encoded, PreviewCoding::kRaw));
+    last_preview = std::make_shared<const Preview>(std::move(preview));
+  }
+  return PreprocessedImage{std::move(tensor), last_preview};
+}
+
 Result<std::string> answer_request(const DecoderRequest& request, std::string_view file_contents) {
   try {
     if (request.task == DecoderTask::kReadAttributes || request.task == DecoderTask::kReadAttributesOfPrefix) {
@@ -27,12 +82,8 @@ Result<std::string> answer_request(const DecoderRequest& request, std::string_vi
           read_dicom_attributes(file_contents, request.task == DecoderTask::kReadAttributesOfPrefix));
       return serialize_dicom_attributes(attributes);
     }
-    Preview preview;
-    TWINFER_ASSIGN_OR_RETURN(const PixelTensor tensor, preprocess_image(file_contents, request.preprocessing,
-                                                                        request.task == DecoderTask::kReadCheckedPixels,
-                                                                        request.has_preview ? &preview : nullptr));
-    return std::string(reinterpret_cast<const char*>(tensor.data()), tensor.size() * sizeof(float)) +
-           (request.has_preview ? encode_preview(preview, PreviewCoding::kRaw) : "");
+    return serialize_pixel_results(
+        run_pixel_tasks(file_contents, std::span(request.pixel_tasks).first(request.pixel_task_count)));
   } catch (const std::bad_alloc&) {
     return make_error(ErrorCode::kInvalidArgument, "decoding the file needs more memory than the limit allows");
   }
@@ -63,22 +114,25 @@ Status DecoderPool::start_processes() {
 
 Result<PixelTensor> DecoderPool::preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
                                                   bool checks_content, Preview* preview) {
-  const DecoderTask task = checks_content ? DecoderTask::kReadCheckedPixels : DecoderTask::kReadPixels;
-  TWINFER_ASSIGN_OR_RETURN(
-      const std::string payload,
-      call_decoder({.task = task, .preprocessing = preprocessing, .has_preview = preview != nullptr}, file_contents));
-  PixelTensor tensor(size_t{preprocessing.height} * preprocessing.width * preprocessing.channel_count);
-  const size_t tensor_byte_count = tensor.size() * sizeof(float);
-  if (preview == nullptr ? payload.size() != tensor_byte_count : payload.size() < tensor_byte_count) {
-    return make_error(ErrorCode::kInvalidArgument, "the decoder returned {} bytes for a tensor of {} values",
-                      payload.size(), tensor.size());
+  const std::array tasks = {PixelTask{preprocessing, checks_content, preview != nullptr}};
+  return split_pixel_result(std::move(run_pixel_tasks(file_contents, tasks)[0]), preview);
+}
+
+PixelResults DecoderPool::run_pixel_tasks(std::string_view file_contents, std::span<const PixelTask> tasks) {
+  TWINFER_CHECK(tasks.size() <= kMaxPixelTaskCount);
+  DecoderRequest request = {.task = DecoderTask::kReadPixels, .pixel_task_count = tasks.size()};
+  std::ranges::copy(tasks, request.pixel_tasks.begin());
+  const Result<std::string> payload = call_decoder(request, file_contents);
+  if (!payload.is_ok()) {
+    return PixelResults(tasks.size(), payload.get_error());
   }
-  std::memcpy(tensor.data(), payload.data(), tensor_byte_count);
-  if (preview != nullptr) {  // Uncompressed, so that no codec in this process reads what a child has written.
-    TWINFER_ASSIGN_OR_RETURN(*preview,
-                             decode_preview(std::string_view(payload).substr(tensor_byte_count), PreviewCoding::kRaw));
+  PixelResults results;
+  std::string_view remaining_payload = *payload;
+  std::shared_ptr<const Preview> last_preview;
+  for (const PixelTask& task : tasks) {
+    results.push_back(take_pixel_result(remaining_payload, task, last_preview));
   }
-  return tensor;
+  return results;
 }
 
 Result<DicomAttributes> DecoderPool::read_dicom_attributes(std::string_view file_contents) {

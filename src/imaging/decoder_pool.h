@@ -10,7 +10,7 @@
 
 #include "base/event_loop.h"
 #include "imaging/dicom_attributes.h"
-#include "imaging/preprocessing.h"
+#include "imaging/pixel_task.h"
 
 namespace twinfer::imaging {
 
@@ -31,6 +31,8 @@ struct DecoderRequest;
 // kUnavailable.
 class DecoderPool {
  public:
+  static constexpr size_t kMaxPixelTaskCount = 8;
+
   explicit DecoderPool(DecoderPoolOptions options);
   // No call may be in progress.
   ~DecoderPool();
@@ -42,6 +44,8 @@ class DecoderPool {
   // them.
   Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
                                        bool checks_content = false, Preview* preview = nullptr);
+  // At most kMaxPixelTaskCount tasks.
+  PixelResults run_pixel_tasks(std::string_view file_contents, std::span<const PixelTask> tasks);
   Result<DicomAttributes> read_dicom_attributes(std::string_view file_contents);
 
  private:

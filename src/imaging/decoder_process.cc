@@ -19,6 +19,7 @@
 namespace twinfer::imaging {
 namespace {
 
+// For each task.
 constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength * kMaxTensorSideLength +
                                         size_t{4} * kMaxPreviewSideLength * kMaxPreviewSideLength;
 
@@ -98,7 +99,7 @@ Result<std::string> DecoderProcess::send_request(const DecoderRequest& request, 
   if (!send_bytes(socket_, &request, sizeof(request), &remaining_time) ||
       !send_bytes(socket_, file_contents.data(), file_contents.size(), &remaining_time) ||
       !receive_bytes(socket_, &response, sizeof(response), &remaining_time) ||
-      response.payload_byte_count > kMaxPayloadByteCount) {
+      response.payload_byte_count > kMaxPayloadByteCount * std::max<size_t>(request.pixel_task_count, 1)) {
     return describe_failure(errno == ETIMEDOUT);
   }
   std::string payload(response.payload_byte_count, '\0');

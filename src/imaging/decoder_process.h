@@ -3,6 +3,8 @@
 
 #include <sys/types.h>
 
+#include <array>
+
 #include "imaging/decoder_pool.h"
 
 namespace twinfer::imaging {
@@ -11,17 +13,18 @@ namespace twinfer::imaging {
 inline constexpr char kReadyState = 1;
 inline constexpr char kUnfilteredState = 2;
 
-enum class DecoderTask : uint8_t { kReadPixels, kReadCheckedPixels, kReadAttributes, kReadAttributesOfPrefix };
+enum class DecoderTask : uint8_t { kReadPixels, kReadAttributes, kReadAttributesOfPrefix };
 
 // Followed by the file.
 struct DecoderRequest {
   DecoderTask task = DecoderTask::kReadPixels;
   uint64_t file_byte_count = 0;
-  Preprocessing preprocessing;
-  bool has_preview = false;
+  size_t pixel_task_count = 0;
+  std::array<PixelTask, DecoderPool::kMaxPixelTaskCount> pixel_tasks;
 };
 
-// Followed by the tensor and any preview, the serialized attributes, or the error message.
+// Followed by the pixel tasks' results, the serialized attributes, or the error message. A task's result is another
+// response with its tensor, and then, if it has a preview, one with that or with nothing for the previous preview.
 struct DecoderResponse {
   uint32_t payload_byte_count = 0;
   uint32_t is_error = 0;

@@ -16,22 +16,29 @@ const Result<DicomAttributes>& FileDecoder::read_dicom_attributes() {
   return *attributes_;
 }
 
-Result<PixelTensor> FileDecoder::preprocess_image(const Preprocessing& preprocessing, bool checks_content,
-                                                  Preview* preview) {
-  auto image = std::ranges::find_if(images_, [&](const DecodedImage& decoded) {
-    return decoded.preprocessing == preprocessing && decoded.checks_content == checks_content &&
-           (decoded.preview || preview == nullptr);
-  });
-  if (image == images_.end()) {
-    TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<void> guard, start_call());
-    image = images_.insert(image, {preprocessing, checks_content});
-    image->pixels = decoders_.preprocess_image(file_contents_, preprocessing, checks_content,
-                                               preview != nullptr ? &image->preview.emplace() : nullptr);
+void FileDecoder::expect_task(const PixelTask& task) {
+  if (std::ranges::count(expected_tasks_, task) + std::ranges::count(finished_tasks_, task, &FinishedTask::first) == 0) {
+    expected_tasks_.push_back(task);
   }
-  if (preview != nullptr) {
-    *preview = image->preview.value();
+}
+
+const Result<PreprocessedImage>& FileDecoder::run_task(const PixelTask& task) {
+  if (const auto finished = std::ranges::find(finished_tasks_, task, &FinishedTask::first);
+      finished != finished_tasks_.end()) {
+    return finished->second;
   }
-  return image->pixels;
+  std::erase(expected_tasks_, task);
+  const auto end = expected_tasks_.begin() + std::min<ptrdiff_t>(std::ssize(expected_tasks_), DecoderPool::kMaxPixelTaskCount - 1);
+  std::vector<PixelTask> tasks(expected_tasks_.begin(), end);
+  expected_tasks_.erase(expected_tasks_.begin(), end);
+  tasks.push_back(task);
+  const Result<std::shared_ptr<void>> guard = start_call();
+  PixelResults results =
+      guard.is_ok() ? decoders_.run_pixel_tasks(file_contents_, tasks) : PixelResults(tasks.size(), guard.get_error());
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    finished_tasks_.emplace_back(tasks[index], std::move(results[index]));
+  }
+  return finished_tasks_.back().second;
 }
 
 }  // namespace twinfer::imaging

@@ -21,15 +21,12 @@ class FileDecoder {
 
   std::string_view get_contents() const { return file_contents_; }
   const Result<DicomAttributes>& read_dicom_attributes();
-  Result<PixelTensor> preprocess_image(const Preprocessing& preprocessing, bool checks_content, Preview* preview);
+  // The next call of the pool then also runs `task`, on the same decoded image.
+  void expect_task(const PixelTask& task);
+  const Result<PreprocessedImage>& run_task(const PixelTask& task);
 
  private:
-  struct DecodedImage {
-    Preprocessing preprocessing;
-    bool checks_content = false;
-    std::optional<Preview> preview;
-    Result<PixelTensor> pixels = PixelTensor();
-  };
+  using FinishedTask = std::pair<PixelTask, Result<PreprocessedImage>>;
 
   Result<std::shared_ptr<void>> start_call() const;
 
@@ -37,7 +34,8 @@ class FileDecoder {
   const std::string_view file_contents_;
   const CallGuard guard_call_;
   std::optional<Result<DicomAttributes>> attributes_;
-  std::list<DecodedImage> images_;
+  std::vector<PixelTask> expected_tasks_;
+  std::list<FinishedTask> finished_tasks_;
 };
 
 }  // namespace twinfer::imaging

@@ -22,7 +22,6 @@ struct Image {
   // What rounding to 8 bits has removed, for a pipeline that computes in floating point. Empty, or one per sample.
   std::vector<uint8_t> fractions;
 
-  bool operator==(const Image&) const = default;
   // The sample before its rounding, from 0 to 255.
   float get_level(size_t index) const {
     return fractions.empty() ? samples[index] : samples[index] + (fractions[index] - kExactFraction) / 256.0F;
@@ -49,8 +48,6 @@ struct Reorientation {
   bool reverses_rows = false;
   bool reverses_columns = false;
   bool is_transposed = false;
-
-  bool operator==(const Reorientation&) const = default;
 };
 
 Image reorient_image(Image image, Reorientation reorientation);

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 
 #include "imaging/content_checks.h"
 #include "imaging/decoders.h"
 #include "imaging/dicom_attributes.h"
 #include "imaging/equalization.h"
 #include "imaging/overlay/preview.h"
+#include "imaging/pixel_task.h"
 #include "imaging/resize.h"
 
 namespace twinfer::imaging {
@@ -17,12 +19,11 @@ namespace {
 constexpr double kMinCropFraction = 0.25;
 constexpr double kMaxClaheClipLimit = 256;
 
-Result<Image> decode_image(std::string_view file_contents, const Preprocessing& preprocessing) {
+Result<Image> decode_image(std::string_view file_contents, Windowing windowing, bool needs_fractions) {
   TWINFER_RETURN_IF_ERROR(check_file_size(file_contents.size()));
   // A DICOM preamble may hold anything, so this format is tested first.
   if (is_dicom(file_contents)) {
-    return decode_dicom(file_contents, preprocessing.windowing,
-                        preprocessing.is_floating_point() || preprocessing.truncates_levels);
+    return decode_dicom(file_contents, windowing, needs_fractions);
   }
   if (file_contents.starts_with("\x89PNG")) {
     return decode_png(file_contents);
@@ -161,6 +162,35 @@ PixelTensor convert_to_tensor(const Image& image, uint32_t channel_count) {
   return tensor;
 }
 
+// Sets `preview`, if the task needs it and it is null.
+Result<PreprocessedImage> run_pixel_task(Result<Image> decoded_image, std::string_view file_contents,
+                                         const PixelTask& task, std::shared_ptr<const Preview>& preview) {
+  TWINFER_ASSIGN_OR_RETURN(Image image, std::move(decoded_image));
+  const Preprocessing& preprocessing = task.preprocessing;
+  if (task.checks_content) {
+    TWINFER_RETURN_IF_ERROR(check_contrast(image));
+    if (preprocessing.channel_count == 1 && is_dicom(file_contents)) {
+      TWINFER_RETURN_IF_ERROR(check_absence_of_colour(image));
+    }
+  }
+  if (task.needs_preview && preview == nullptr) {
+    TWINFER_ASSIGN_OR_RETURN(Preview new_preview, create_preview(image, file_contents));
+    preview = std::make_shared<const Preview>(std::move(new_preview));
+  }
+  if (preprocessing.channel_count == 1) {
+    image = convert_to_gray(std::move(image));
+  }
+  // The libraries round differently along rows and columns, so the steps run in the vendor's orientation.
+  const Reorientation reorientation = {.is_transposed = preprocessing.is_transposed};
+  Preprocessing reoriented = preprocessing;
+  if (preprocessing.is_transposed) {
+    std::swap(reoriented.height, reoriented.width);
+  }
+  TWINFER_ASSIGN_OR_RETURN(image, transform_image(reorient_image(std::move(image), reorientation), reoriented));
+  return PreprocessedImage{convert_to_tensor(reorient_image(std::move(image), reorientation), preprocessing.channel_count),
+ task.needs_preview ? preview : nullptr};
+}
+
 }  // namespace
 
 Status validate_preprocessing(const Preprocessing& preprocessing) {
@@ -233,29 +263,39 @@ Status check_file_size(size_t byte_count) {
   return {};
 }
 
-Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
-                                     bool checks_content, Preview* preview) {
-  TWINFER_ASSIGN_OR_RETURN(Image image, decode_image(file_contents, preprocessing));
-  if (checks_content) {
-    TWINFER_RETURN_IF_ERROR(check_contrast(image));
-    if (preprocessing.channel_count == 1 && is_dicom(file_contents)) {
-      TWINFER_RETURN_IF_ERROR(check_absence_of_colour(image));
+PixelResults run_pixel_tasks(std::string_view file_contents, std::span<const PixelTask> tasks) {
+  std::map<Windowing, std::vector<size_t>> indexes_by_windowing;
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    indexes_by_windowing[tasks[index].preprocessing.windowing].push_back(index);
+  }
+  PixelResults results(tasks.size(), PreprocessedImage());
+  for (const auto& [windowing, indexes] : indexes_by_windowing) {
+    const bool needs_fractions = std::ranges::any_of(indexes, [&](size_t index) {
+      return tasks[index].preprocessing.is_floating_point() || tasks[index].preprocessing.truncates_levels;
+    });
+    Result<Image> image = decode_image(file_contents, windowing, needs_fractions);
+    std::shared_ptr<const Preview> preview;
+    for (const size_t index : indexes) {
+      // The last task takes the image, and the others copy it.
+      results[index] = run_pixel_task(index == indexes.back() ? std::exchange(image, Image()) : image, file_contents,
+                                      tasks[index], preview);
     }
   }
+  return results;
+}
+
+Result<PixelTensor> split_pixel_result(Result<PreprocessedImage> result, Preview* preview) {
+  TWINFER_RETURN_IF_ERROR(result);
   if (preview != nullptr) {
-    TWINFER_ASSIGN_OR_RETURN(*preview, create_preview(image, file_contents));
+    *preview = *result->preview;
   }
-  if (preprocessing.channel_count == 1) {
-    image = convert_to_gray(std::move(image));
-  }
-  // The libraries round differently along rows and columns, so the steps run in the vendor's orientation.
-  const Reorientation reorientation = {.is_transposed = preprocessing.is_transposed};
-  Preprocessing reoriented = preprocessing;
-  if (preprocessing.is_transposed) {
-    std::swap(reoriented.height, reoriented.width);
-  }
-  TWINFER_ASSIGN_OR_RETURN(image, transform_image(reorient_image(std::move(image), reorientation), reoriented));
-  return convert_to_tensor(reorient_image(std::move(image), reorientation), preprocessing.channel_count);
+  return std::move(result->pixels);
+}
+
+Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
+                                     bool checks_content, Preview* preview) {
+  const std::array tasks = {PixelTask{preprocessing, checks_content, preview != nullptr}};
+  return split_pixel_result(std::move(run_pixel_tasks(file_contents, tasks)[0]), preview);
 }
 
 }  // namespace twinfer::imaging

@@ -56,21 +56,28 @@ Status check_tensor_contrast(const ring::Shape& shape, std::span<const float> pi
 Result<RingArray> prepare_scan(imaging::DecoderPool& decoders, const Manifest& manifest, std::string_view file_contents,
                                const imaging::SiteFilter& filter, imaging::Preview* preview) {
   imaging::FileDecoder file(decoders, file_contents);
-  return prepare_scan(file, manifest, filter, preview);
+  Result<RingArray> input = prepare_scan(file, manifest, filter, preview != nullptr);
+  if (input.is_ok() && preview != nullptr) {
+    *preview = *file.run_task(create_pixel_task(manifest, /*needs_preview=*/true))->preview;
+  }
+  return input;
+}
+
+imaging::PixelTask create_pixel_task(const Manifest& manifest, bool needs_preview) {
+  return {manifest.preprocessing, !manifest.eligibility.accepts_every_image(), needs_preview};
 }
 
 Result<RingArray> prepare_scan(imaging::FileDecoder& file, const Manifest& manifest, const imaging::SiteFilter& filter,
-                               imaging::Preview* preview) {
+                               bool needs_preview) {
   TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(manifest));
   if (imaging::is_dicom(file.get_contents())) {
     TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, file.read_dicom_attributes());
     TWINFER_RETURN_IF_ERROR(imaging::check_attributes(attributes, manifest.eligibility, filter));
   }
-  TWINFER_ASSIGN_OR_RETURN(
-      const imaging::PixelTensor pixels,
-      file.preprocess_image(manifest.preprocessing, !manifest.eligibility.accepts_every_image(), preview));
-  TWINFER_RETURN_IF_ERROR(check_normalized_range(manifest.input.normalization, pixels));
-  return quantize_pixels(manifest, pixels);
+  const Result<imaging::PreprocessedImage>& image = file.run_task(create_pixel_task(manifest, needs_preview));
+  TWINFER_RETURN_IF_ERROR(image);
+  TWINFER_RETURN_IF_ERROR(check_normalized_range(manifest.input.normalization, image->pixels));
+  return quantize_pixels(manifest, image->pixels);
 }
 
 Result<RingArray> prepare_tensor(const Manifest& manifest, std::span<const float> tensor) {

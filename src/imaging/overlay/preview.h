@@ -14,8 +14,6 @@ struct Preview {
   uint32_t source_height = 0;
   uint32_t source_width = 0;
   Reorientation reorientation;  // From the pixels as a viewer shows the file to `image`.
-
-  bool operator==(const Preview&) const = default;
 };
 
 // `image` is the decoded `file_contents`.
