@@ -1,6 +1,7 @@
 // The transaction in which a scan becomes a request, repeats one, or is refused.
 #pragma once
 
+#include "gateway/core/site_findings.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/spool_database.h"
 
@@ -26,6 +27,8 @@ struct NewRequest {
   std::string preview;  // The pixels for the report's overlay, if it has one.
   std::string sender;
   std::string delivery_context;
+  std::vector<DeliveryRoute> routes = {{}};  // With a delivery context.
+  SiteThresholds site_thresholds;            // The version of `record` has them.
 
   ResendKey resend_key;
   wire::RequestOrigin origin;
