@@ -11,7 +11,7 @@ import pydicom
 import pytest
 from conftest import REPOSITORY, wait_until
 from harness.dicom_files import create_image_dataset, encode_dataset, write_dataset
-from harness.dicom_peers import Orthanc, parse_report
+from harness.dicom_peers import Orthanc, parse_content, parse_report
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, start_reporting_gateway
 from PIL import Image, ImageOps
 from pydicom import uid
@@ -207,6 +207,29 @@ def test_each_model_scores_the_images_that_it_accepts(run_twinfer, start_cluster
         with gateway.open_association(sop_class=uid.SecondaryCaptureImageStorage) as association:
             assert association.send_c_store(overlay).Status == 0xB006  # A PACS may forward every image.
         assert len(gateway.send_request("/v1/status").json["recent_requests"]) == 3
+
+
+def test_models_with_other_preprocessing_get_their_own_inputs(run_twinfer, start_cluster, model, tmp_path):
+    variants = {"cropped": ["--crop-fraction", "0.5"], "stretched": ["--windowing", "min-max"]}
+    models = {
+        name: compile_spot_model(run_twinfer, tmp_path, *FINDING_FLAGS, *flags, name=name)
+        for name, flags in variants.items()
+    }
+    settings = ['dicom.models=["cropped", "chest", "stretched"]']
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model) as gateway:
+        for name, path in models.items():
+            gateway.cluster.publish_model(path)
+            wait_until(lambda name=name: gateway.send_request(f"/v2/models/{name}").status == 200)
+        gateway.store_scans([scan := create_spot_scan(WindowWidth=300)])
+        reports = [instance for instance in wait_for_instances(gateway, scan, 6) if instance.Modality == "SR"]
+    scores = {
+        report.ContributingEquipmentSequence[0].ManufacturerModelName: parse_content(report)["scores"]
+        for report in reports
+    }
+    scan_path = write_dataset(scan, tmp_path / "scan")
+    for name, path in (models | {"chest": model}).items():
+        assert scores[name] == json.loads(run_twinfer("reference", path, scan_path, "--json").stdout)["scores"]
+    assert len({tuple(values.values()) for values in scores.values()}) == 3
 
 
 @pytest.mark.parametrize("is_disabled", [False, True])

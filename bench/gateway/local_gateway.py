@@ -28,7 +28,9 @@ def encode_dicom(pixels: np.ndarray) -> bytes:
     return b"".join(struct.pack("<HHI", *tag, len(value)) + value for tag, value in sorted(elements.items()))
 
 
-def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False, name: str = "linear", extra_flags: Sequence[str] = ()) -> None:
+def compile_model(
+    binary: Path, directory: Path, has_heat_maps: bool = False, name: str = "linear", extra_flags: Sequence[str] = ()
+) -> None:
     """Writes NAME.twm. Each name has other weights."""
     generator = np.random.default_rng(1 if name == "linear" else list(name.encode()))
     nodes = [helper.make_node("AveragePool", ["image"], ["pooled"], kernel_shape=[8, 8], strides=[8, 8])]

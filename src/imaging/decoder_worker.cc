@@ -34,8 +34,9 @@ bool forward_bytes(int source, int destination, size_t byte_count) {
   size_t sent_count = 0;
   for (ssize_t count = 1; count > 0 && sent_count < byte_count;) {
     const bool is_empty = received_count == sent_count;
-    count = TEMP_FAILURE_RETRY(is_empty ? splice(source, nullptr, ends[1], nullptr, byte_count - sent_count, 0)
-                                        : splice(ends[0], nullptr, destination, nullptr, received_count - sent_count, 0));
+    count =
+        TEMP_FAILURE_RETRY(is_empty ? splice(source, nullptr, ends[1], nullptr, byte_count - sent_count, 0)
+                                    : splice(ends[0], nullptr, destination, nullptr, received_count - sent_count, 0));
     (is_empty ? received_count : sent_count) += std::max<ssize_t>(count, 0);
   }
   std::ranges::for_each(ends, close);

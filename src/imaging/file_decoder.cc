@@ -17,7 +17,8 @@ const Result<DicomAttributes>& FileDecoder::read_dicom_attributes() {
 }
 
 void FileDecoder::expect_task(const PixelTask& task) {
-  if (std::ranges::count(expected_tasks_, task) + std::ranges::count(finished_tasks_, task, &FinishedTask::first) == 0) {
+  if (std::ranges::count(expected_tasks_, task) + std::ranges::count(finished_tasks_, task, &FinishedTask::first) ==
+      0) {
     expected_tasks_.push_back(task);
   }
 }
@@ -28,7 +29,8 @@ const Result<PreprocessedImage>& FileDecoder::run_task(const PixelTask& task) {
     return finished->second;
   }
   std::erase(expected_tasks_, task);
-  const auto end = expected_tasks_.begin() + std::min<ptrdiff_t>(std::ssize(expected_tasks_), DecoderPool::kMaxPixelTaskCount - 1);
+  const auto end =
+      expected_tasks_.begin() + std::min<ptrdiff_t>(std::ssize(expected_tasks_), DecoderPool::kMaxPixelTaskCount - 1);
   std::vector<PixelTask> tasks(expected_tasks_.begin(), end);
   expected_tasks_.erase(expected_tasks_.begin(), end);
   tasks.push_back(task);

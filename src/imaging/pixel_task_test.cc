@@ -46,7 +46,8 @@ TEST(PixelTaskTest, EachResultEqualsThatOfItsTaskAlone) {
     EXPECT_EQ(results[index]->pixels, *preprocess_image(file, tasks[index].preprocessing, true, &preview)) << index;
     EXPECT_TRUE(index == 0 || results[index]->pixels != results[0]->pixels) << index;
     ASSERT_EQ(results[index]->preview != nullptr, tasks[index].needs_preview) << index;
-    EXPECT_TRUE(!tasks[index].needs_preview || results[index]->preview->image.samples == preview.image.samples) << index;
+    EXPECT_TRUE(!tasks[index].needs_preview || results[index]->preview->image.samples == preview.image.samples)
+        << index;
   }
   EXPECT_EQ(results[0]->preview, results[3]->preview);
 }

@@ -187,8 +187,9 @@ Result<PreprocessedImage> run_pixel_task(Result<Image> decoded_image, std::strin
     std::swap(reoriented.height, reoriented.width);
   }
   TWINFER_ASSIGN_OR_RETURN(image, transform_image(reorient_image(std::move(image), reorientation), reoriented));
-  return PreprocessedImage{convert_to_tensor(reorient_image(std::move(image), reorientation), preprocessing.channel_count),
- task.needs_preview ? preview : nullptr};
+  return PreprocessedImage{
+      convert_to_tensor(reorient_image(std::move(image), reorientation), preprocessing.channel_count),
+      task.needs_preview ? preview : nullptr};
 }
 
 }  // namespace

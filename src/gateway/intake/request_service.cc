@@ -23,35 +23,39 @@ class ScanDecoder {
   ScanDecoder(imaging::FileDecoder& file, const ServiceOptions& options, const Submission& submission)
       : file_(file), options_(options), submission_(submission) {}
 
+  // The first decode_input() then prepares this version's input too.
+  void expect_version(const model::Manifest& manifest) { file_.expect_task(create_task(manifest)); }
+
   Status decode_input(NewRequest& request) {
     const model::Manifest& manifest = request.record.version->manifest;
-    imaging::Preview preview;
-    TWINFER_ASSIGN_OR_RETURN(request.input, prepare_scan(manifest, preview));
+    TWINFER_ASSIGN_OR_RETURN(request.input, prepare_scan(manifest));
     // The sender keeps the scan and retries, so it is scored once a version with labels is active.
     if (!request.delivery_context.empty() && model::has_placeholder_labels(manifest)) {
       return make_error(ErrorCode::kUnavailable, "{}", model::kPlaceholderLabelsMessage);
     }
-    request.preview = encode_preview(manifest, preview);
+    std::tie(request.preview, request.preview_digests) = encode_preview(file_.run_task(create_task(manifest))->preview);
     return {};
   }
 
   Result<ImageInspection> inspect_image(const model::Manifest& manifest) {
-    imaging::Preview preview;
-    Result<RingArray> input = prepare_scan(manifest, preview);
+    Result<RingArray> input = prepare_scan(manifest);
     const bool is_ineligible = !input.is_ok() && imaging::find_ineligibility_cause(input.get_error());
+    imaging::PixelTask task = create_task(manifest);
+    task.checks_content &= input.is_ok();
+    const Result<imaging::PreprocessedImage>& image = file_.run_task(task);
     if (!input.is_ok()) {
-      const auto pixels = file_.preprocess_image(manifest.preprocessing, /*checks_content=*/false,
-                                                 needs_preview(manifest) ? &preview : nullptr);
-      input = pixels.is_ok() ? model::quantize_pixels(manifest, *pixels) : Result<RingArray>(pixels.get_error());
+      input = image.is_ok() ? model::quantize_pixels(manifest, image->pixels) : Result<RingArray>(image.get_error());
     }
     if (input.is_ok()) {
-      return ImageInspection{*std::move(input), encode_preview(manifest, preview), is_ineligible};
+      return ImageInspection{*std::move(input), encode_preview(image->preview).second, is_ineligible};
     }
     TWINFER_RETURN_IF_ERROR(input.get_error().code == ErrorCode::kUnavailable ? Status(input.get_error()) : Status());
     return ImageInspection{.is_ineligible = is_ineligible};
   }
 
  private:
+  using EncodedPreview = std::pair<std::string, PreviewDigests>;
+
   bool needs_preview(const model::Manifest& manifest) const {
     const auto routes = submission_.routes.find(manifest.name);
     return routes != submission_.routes.end() && std::ranges::any_of(routes->second, [&](const DeliveryRoute& route) {
@@ -59,27 +63,37 @@ class ScanDecoder {
            });
   }
 
-  Result<RingArray> prepare_scan(const model::Manifest& manifest, imaging::Preview& preview) {
+  imaging::PixelTask create_task(const model::Manifest& manifest) const {
+    return model::create_pixel_task(manifest, needs_preview(manifest));
+  }
+
+  Result<RingArray> prepare_scan(const model::Manifest& manifest) {
     const std::vector<std::string>& names = options_.filtered_model_names;
     const bool is_filtered = names.empty() || std::ranges::count(names, manifest.name) > 0;
     const imaging::SiteFilter filter =
         is_filtered ? options_.site_filter : imaging::SiteFilter{.approved_views = options_.site_filter.approved_views};
-    return model::prepare_scan(file_, manifest, filter, needs_preview(manifest) ? &preview : nullptr);
+    return model::prepare_scan(file_, manifest, filter, needs_preview(manifest));
   }
 
-  // Empty without an overlay.
-  std::string encode_preview(const model::Manifest& manifest, const imaging::Preview& preview) {
-    if (!needs_preview(manifest)) {
-      return "";
+  // Empty for a null `preview`.
+  const EncodedPreview& encode_preview(const std::shared_ptr<const imaging::Preview>& preview) {
+    const auto [entry, is_new] = encoded_previews_.try_emplace(preview);
+    if (is_new && preview != nullptr) {
+      const auto compute_digest = [preview](imaging::PreviewCoding coding) {
+        return compute_preview_digest(imaging::encode_preview(*preview, coding));
+      };
+      const std::shared_future<std::string> jpeg_ls_digest =
+          std::async(std::launch::deferred, compute_digest, imaging::PreviewCoding::kJpegLs);
+      entry->second = {imaging::encode_preview(*preview, imaging::PreviewCoding::kResiduals),
+                       {compute_digest(imaging::PreviewCoding::kRaw), [=] { return jpeg_ls_digest.get(); }}};
     }
-    std::string& encoded = encoded_previews_[imaging::encode_preview(preview, imaging::PreviewCoding::kRaw)];
-    return encoded.empty() ? encoded = imaging::encode_preview(preview, imaging::PreviewCoding::kJpegLs) : encoded;
+    return entry->second;
   }
 
   imaging::FileDecoder& file_;
   const ServiceOptions& options_;
   const Submission& submission_;
-  std::map<std::string, std::string> encoded_previews_;  // By their uncompressed form.
+  std::map<std::shared_ptr<const imaging::Preview>, EncodedPreview> encoded_previews_;
 };
 
 }  // namespace
@@ -157,9 +171,18 @@ std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submissio
     for (const std::string& name : model_names) {
       NewRequest& request = requests.emplace_back(create_request(submission, name));
       request.inspect_image = [&](const model::Manifest& manifest) { return decoder.inspect_image(manifest); };
-      request.status = !refusal.is_ok() ? refusal
-                       : is_draining_   ? make_draining_error()
-                                        : prepare_request(submission, decode_input, request);
+      const client::VersionResult version = !refusal.is_ok() ? refusal.get_error()
+                                            : is_draining_   ? make_draining_error()
+                                                             : resolve_model(name, submission.version_id);
+      if (version.is_ok()) {
+        request.record.version = *version;
+        decoder.expect_version((*version)->manifest);
+      } else {
+        request.status = version.get_error();
+      }
+    }
+    for (NewRequest& request : requests) {
+      request.status = request.status.is_ok() ? prepare_request(submission, decode_input, request) : request.status;
     }
     Result<Acceptances> results = spool_->get_admission().add_instance(requests, submission.identity);
     if (results.is_ok()) {

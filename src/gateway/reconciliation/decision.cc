@@ -38,6 +38,12 @@ struct Comparison {
   bool is_other_version() const { return is_same_image || (has_same_input && !is_anonymized_copy); }
 };
 
+bool has_other_preview(const PreviewDigests& preview, const wire::SpooledRequest& stored) {
+  return stored.preview_digest().empty()
+             ? are_both_set_and_different(preview.sample_digest, stored.preview_sample_digest())
+             : !preview.sample_digest.empty() && preview.compute_jpeg_ls_digest() != stored.preview_digest();
+}
+
 Comparison compare_image(const ImageEvent& image, const RelatedRecord& record) {
   const wire::SpooledRequest& stored = *record.stored;
   const auto position = image.inputs.find(stored.version_id());
@@ -51,7 +57,7 @@ Comparison compare_image(const ImageEvent& image, const RelatedRecord& record) {
       .has_same_input = !input.input_digest.empty() && input.input_digest == stored.input_digest(),
       .has_same_attributes =
           stored.contents_digest() == image.key.contents_digest && stored.rendering() == image.key.rendering,
-      .has_other_preview = are_both_set_and_different(input.preview_digest, stored.preview_digest()),
+      .has_other_preview = has_other_preview(input.preview, stored),
       .is_ineligible = input.is_ineligible,
       .is_anonymized_copy = !has_same_key && image.identifiers.is_anonymized() && !get_image(record).is_anonymized()};
 }

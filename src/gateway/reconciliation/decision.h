@@ -28,10 +28,16 @@ struct RelatedRecord {
   bool is_report_lost = false;
 };
 
+// Empty without an overlay. A preview also shows the pixels outside the input.
+struct PreviewDigests {
+  std::string sample_digest;
+  std::function<std::string()> compute_jpeg_ls_digest;  // Slow, and only for a request of a release up to 0.2.1.
+};
+
 // An image under one version's preprocessing. Inputs are comparable only under one version.
 struct InputSummary {
-  std::string input_digest;    // Empty if the image cannot be decoded for that version.
-  std::string preview_digest;  // Empty without an overlay. That also shows the pixels outside the input.
+  std::string input_digest;  // Empty if the image cannot be decoded for that version.
+  PreviewDigests preview;
   bool is_ineligible = false;
 };
 

@@ -33,9 +33,8 @@ Status write_pixels(const imaging::Image& picture, DcmItem& dataset) {
                                    {DCM_PixelRepresentation, 0}}) {
     TWINFER_CHECK(dataset.putAndInsertUint16(tag, Uint16(value)).good());
   }
-  TWINFER_RETURN_IF_ERROR(put_strings(dataset, {{DCM_PhotometricInterpretation, "RGB"},
-                                                {DCM_LossyImageCompression, "01"},
-                                                {DCM_LossyImageCompressionMethod, "ISO_14495_1"}}));
+  TWINFER_RETURN_IF_ERROR(
+      put_strings(dataset, {{DCM_PhotometricInterpretation, "RGB"}, {DCM_LossyImageCompression, "01"}}));
   TWINFER_CHECK(dataset.putAndInsertUint8Array(DCM_PixelData, picture.samples.data(), picture.samples.size()).good());
   return {};
 }

@@ -60,7 +60,7 @@ RequestContents create_contents(const NewRequest& request) {
   stored.set_instance_digest(request.resend_key.instance_digest);
   stored.set_rendering(request.resend_key.rendering);
   stored.set_input_digest(compute_input_digest(request.resend_key.instance_digest, request.input));
-  stored.set_preview_digest(compute_preview_digest(request.preview));
+  stored.set_preview_sample_digest(request.preview_digests.sample_digest);
   stored.set_message_id(request.receipt ? request.receipt->message_id : 0);
   *stored.mutable_origin() = request.origin;
   stored.set_input_checksum(compute_input_checksum(request.input));
@@ -307,7 +307,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   for (const NewRequest& request : requests) {
     contents.push_back(request.status.is_ok() ? create_contents(request) : RequestContents());
     if (const wire::SpooledRequest& stored = contents.back().stored; request.status.is_ok()) {
-      inputs[stored.version_id()] = {stored.input_digest(), stored.preview_digest()};
+      inputs[stored.version_id()] = {stored.input_digest(), request.preview_digests};
     }
   }
   std::map<std::shared_ptr<const model::ModelVersion>, std::string> missing_versions;
@@ -347,8 +347,8 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
     for (const auto& [version, instance_digest] : std::exchange(missing_versions, {})) {
       TWINFER_ASSIGN_OR_RETURN(const ImageInspection inspection, requests.front().inspect_image(version->manifest));
       inputs[version->id.to_bytes()] = {
-          inspection.input ? compute_input_digest(instance_digest, *inspection.input) : "",
-          compute_preview_digest(inspection.preview), inspection.is_ineligible};
+          inspection.input ? compute_input_digest(instance_digest, *inspection.input) : "", inspection.preview_digests,
+          inspection.is_ineligible};
     }
     TWINFER_RETURN_IF_ERROR(
         database_.run_concurrent(list_lock_subjects(requests.front(), identity), attempt_admission));

@@ -13,7 +13,7 @@ inline constexpr ByPriority<double> kCapacityFractions = {1, 0.95, 0.8};
 // An image under the preprocessing of a version for which its instance already has a request.
 struct ImageInspection {
   std::optional<RingArray> input;  // Whether or not the image is eligible. Absent if it cannot be decoded.
-  std::string preview;
+  PreviewDigests preview_digests;
   bool is_ineligible = false;
 };
 
@@ -25,6 +25,7 @@ struct NewRequest {
   RequestRecord record;  // The spool sets the acceptance time and the superseded requests.
   RingArray input;
   std::string preview;  // The pixels for the report's overlay, if it has one.
+  PreviewDigests preview_digests;
   std::string sender;
   std::string delivery_context;
   std::vector<DeliveryRoute> routes = {{}};  // With a delivery context.

@@ -86,7 +86,7 @@ class ResendRuleTest : public testing::SpoolFixture {
   void refuse_version(const ImageVersion& image, bool is_decodable) {
     NewRequest request = create_submission(image);
     request.inspect_image = [&](const model::Manifest& manifest) {
-      return ImageInspection{is_decodable ? std::optional(image.generate_input(manifest)) : std::nullopt, "", true};
+      return ImageInspection{is_decodable ? std::optional(image.generate_input(manifest)) : std::nullopt, {}, true};
     };
     ASSERT_TRUE(refuse_request(std::move(request), {instance_ + image.patient, instance_}).is_ok());
   }
@@ -238,11 +238,28 @@ TEST_F(ResendRuleTest, UndeliveredPreviewWithoutADigestIsCompared) {
   RequestOptions options = {.delivery_context = "A", .identity = {"A", instance_}, .input_seed = 1, .preview = "label"};
   const std::string id = add_request(options).id.to_bytes();
   change_record(id, [&](wire::SpooledRequest& stored) {  // As in format 3.
-    stored.clear_preview_digest();
+    stored.clear_preview_sample_digest();
   });
   EXPECT_TRUE(submit_request(options)->is_duplicate);
   options.preview = "no label";
   EXPECT_FALSE(submit_request(options)->is_duplicate);
+}
+
+TEST_F(ResendRuleTest, DeliveredPreviewOfFormat4IsComparedAsJpegLs) {
+  const auto submit_preview = [&](const std::string& jpeg_ls_digest) {
+    NewRequest request =
+        create_request({.delivery_context = "A", .identity = {"A", instance_}, .input_seed = 1, .preview = "label"});
+    request.preview_digests.compute_jpeg_ls_digest = [=] { return jpeg_ls_digest; };
+    return *spool_->get_admission().add_request(request);
+  };
+  const std::string id = submit_preview("unused").record.id.to_bytes();
+  ASSERT_EQ(deliver_reports().size(), 1);
+  change_record(id, [&](wire::SpooledRequest& stored) {
+    stored.clear_preview_sample_digest();
+    stored.set_preview_digest("stored");
+  });
+  EXPECT_TRUE(submit_preview("stored").is_duplicate);
+  EXPECT_FALSE(submit_preview("other").is_duplicate);
 }
 
 TEST_F(ResendRuleTest, ImageWithoutAnInputUnderTheFormerVersionStopsItsReport) {

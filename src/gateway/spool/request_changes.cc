@@ -307,7 +307,8 @@ Decision reconcile_rows(Transaction& transaction, const Event& event, std::span<
   std::vector<RelatedRecord> records;
   for (RequestRow& row : rows) {
     // Format 3 has no digest, but it has the preview of an undelivered report.
-    if (submitted != nullptr && row.stored && row.stored->preview_digest().empty()) {
+    if (submitted != nullptr && row.stored && row.stored->preview_digest().empty() &&
+        row.stored->preview_sample_digest().empty()) {
       row.stored->set_preview_digest(compute_preview_digest(load_preview(transaction, row)));
     }
     records.push_back(convert_to_record(transaction, row));

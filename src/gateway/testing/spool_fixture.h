@@ -56,16 +56,19 @@ class SpoolFixture : public ::testing::Test {
     const uint64_t seed = options.input_seed.value_or(std::bit_cast<std::array<uint64_t, 2>>(id.bytes)[0]);
     input_seeds_[id] = seed;
     const auto& version = models_[options.model_index].version;
+    const std::string digest = compute_preview_digest(options.preview);
+    const PreviewDigests digests = {digest, [digest] { return digest; }};
     return {.model_name = "model",
             .record = {.id = id, .version = version, .priority = options.priority, .timeout = request_timeout_},
             .input = model::testing::generate_input(version->manifest.program, seed),
             .preview = options.preview,
+            .preview_digests = digests,
             .sender = options.sender,
             .delivery_context = options.delivery_context,
             .resend_key = compute_resend_key(Interface::kUpload, "model", options.identity, std::nullopt,
                                              model::view_as_bytes(std::to_string(seed))),
-            .inspect_image = [seed, preview = options.preview](const model::Manifest& manifest) {
-              return ImageInspection{model::testing::generate_input(manifest.program, seed), preview};
+            .inspect_image = [seed, digests](const model::Manifest& manifest) {
+              return ImageInspection{model::testing::generate_input(manifest.program, seed), digests};
             }};
   }
 

@@ -54,7 +54,8 @@ std::string compress_residuals(const Image& image) {
     const std::vector<int16_t>& predictions = predictor.get_predictions();
     std::transform(predictions.begin(), predictions.end(), &image.samples[offset], &residuals[offset],
                    [](int16_t prediction, uint8_t sample) {
-                     return static_cast<uint16_t>(sample - prediction + kStep * kResidualOffset + kMaxLevelError) / kStep;
+                     return static_cast<uint16_t>(sample - prediction + kStep * kResidualOffset + kMaxLevelError) /
+                            kStep;
                    });
     predictor.decode_row(&residuals[offset]);
   }
