@@ -15,14 +15,14 @@ import pydicom
 from pydicom import uid
 
 SOP_CLASS = uid.ComputedRadiographyImageStorage
+STUDY_ROOT_FIND = "1.2.840.10008.5.1.4.1.2.2.1"
 # Each request replaces this with an instance UID of the same length.
 PLACEHOLDER_UID = "2.25.1000000000000000000"
 REFUSED_PATIENT_ID = "REFUSED"
 PDU_BYTE_COUNT, MAX_PDU_BYTE_COUNT = 128_000, 131_072
 ASSOCIATE_REQUEST, ASSOCIATE_ACCEPTANCE, DATA, RELEASE_REQUEST, RELEASE_RESPONSE = 1, 2, 4, 5, 6
 LAST_DATA_FRAGMENT, LAST_COMMAND_FRAGMENT = 2, 3
-# The gateway's presentation contexts for reports, overlays and queries.
-REPORT_CONTEXT_ID, OVERLAY_CONTEXT_ID, QUERY_CONTEXT_ID = 1, 3, 7
+ASSOCIATION_HEADER_BYTE_COUNT = 68
 
 
 @dataclass
@@ -64,6 +64,17 @@ def read_pdu(reader: io.BufferedIOBase) -> tuple[int, bytes]:
     """Returns the type, which is 0 at the end of the stream, and the contents."""
     kind, length = struct.unpack(">BxI", reader.read(6).ljust(6, b"\0"))
     return kind, reader.read(length)
+
+
+def parse_proposals(request: bytes) -> dict[int, str]:
+    """Returns the SOP class of each presentation context of an association request."""
+    sop_classes, offset = {}, ASSOCIATION_HEADER_BYTE_COUNT
+    while offset < len(request):
+        kind, length, context_id, uid_length = struct.unpack_from(">BxHB5xH", request, offset)
+        if kind == 0x20:
+            sop_classes[context_id] = request[offset + 12 : offset + 12 + uid_length].rstrip(b"\0").decode()
+        offset += 4 + length
+    return sop_classes
 
 
 def load_scan(path: Path) -> Scan:
@@ -147,39 +158,40 @@ class PacsAssociation(socketserver.StreamRequestHandler):
 
     def handle(self) -> None:
         syntax = encode_item(0x40, uid.ExplicitVRLittleEndian.encode())
-        context_ids = (REPORT_CONTEXT_ID, OVERLAY_CONTEXT_ID, QUERY_CONTEXT_ID)
-        contexts = b"".join(encode_item(0x21, bytes([context_id, 0, 0, 0]) + syntax) for context_id in context_ids)
-        read_pdu(self.rfile)
+        sop_classes = parse_proposals(read_pdu(self.rfile)[1])
+        contexts = b"".join(encode_item(0x21, bytes([context_id, 0, 0, 0]) + syntax) for context_id in sop_classes)
         self.wfile.write(encode_association_pdu(ASSOCIATE_ACCEPTANCE, "PACS", contexts))
         command, report = b"", bytearray()
         while (pdu := read_pdu(self.rfile))[0] == DATA:
-            flags, fragment = pdu[1][5], memoryview(pdu[1])[6:]
+            context_id, flags, fragment = pdu[1][4], pdu[1][5], memoryview(pdu[1])[6:]
             if flags == LAST_COMMAND_FRAGMENT:
                 command, report = bytes(fragment), bytearray()
                 continue
-            if pdu[1][4] != OVERLAY_CONTEXT_ID or self.server.keeps_overlays:
+            if sop_classes[context_id] != uid.SecondaryCaptureImageStorage or self.server.keeps_overlays:
                 report += fragment
             if flags == LAST_DATA_FRAGMENT:
                 message_id = command.partition(struct.pack("<HHI", 0, 0x110, 2))[2][:2]
-                answer_request = self.answer_query if pdu[1][4] == QUERY_CONTEXT_ID else self.answer_report
-                answer_request(message_id, bytes(report))
+                is_query = sop_classes[context_id] == STUDY_ROOT_FIND
+                (self.answer_query if is_query else self.answer_report)(context_id, message_id, bytes(report))
         if pdu[0] == RELEASE_REQUEST:
             self.wfile.write(encode_pdu(RELEASE_RESPONSE, bytes(4)))
 
-    def answer_query(self, message_id: bytes, query: bytes) -> None:
+    def answer_query(self, context_id: int, message_id: bytes, query: bytes) -> None:
         fields = {0x100: b"\x20\x80", 0x120: message_id}
         response = b""
         if match := encode_match(query):
-            response += encode_command_pdu(fields | {0x800: b"\1\0", 0x900: b"\0\xff"}, QUERY_CONTEXT_ID)
-            response += encode_data_pdu(match, LAST_DATA_FRAGMENT, QUERY_CONTEXT_ID)
-        self.wfile.write(response + encode_command_pdu(fields | {0x800: b"\1\1", 0x900: b"\0\0"}, QUERY_CONTEXT_ID))
+            response += encode_command_pdu(fields | {0x800: b"\1\0", 0x900: b"\0\xff"}, context_id)
+            response += encode_data_pdu(match, LAST_DATA_FRAGMENT, context_id)
+        self.wfile.write(response + encode_command_pdu(fields | {0x800: b"\1\1", 0x900: b"\0\0"}, context_id))
 
-    def answer_report(self, message_id: bytes, report: bytes) -> None:
+    def answer_report(self, context_id: int, message_id: bytes, report: bytes) -> None:
         is_refused = REFUSED_PATIENT_ID.encode() in report
         if not is_refused:
             self.server.reports.append((time.monotonic(), report))
         status = struct.pack("<H", 0xC000 * is_refused)
-        self.wfile.write(encode_command_pdu({0x100: b"\1\x80", 0x120: message_id, 0x800: b"\1\1", 0x900: status}))
+        self.wfile.write(
+            encode_command_pdu({0x100: b"\1\x80", 0x120: message_id, 0x800: b"\1\1", 0x900: status}, context_id)
+        )
 
 
 @contextlib.contextmanager
