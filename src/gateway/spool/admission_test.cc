@@ -247,13 +247,12 @@ TEST_F(ResendRuleTest, UndeliveredPreviewWithoutADigestIsCompared) {
 
 TEST_F(ResendRuleTest, DeliveredPreviewOfFormat4IsComparedAsJpegLs) {
   const auto submit_preview = [&](const std::string& jpeg_ls_digest) {
-    NewRequest request =
-        create_request({.delivery_context = "A", .identity = {"A", instance_}, .input_seed = 1, .preview = "label"});
-    request.preview_digests.compute_jpeg_ls_digest = [=] { return jpeg_ls_digest; };
-    return *spool_->get_admission().add_request(request);
+    NewRequest request = create_submission({"A"});
+    request.preview_digests = {"samples", [=] { return jpeg_ls_digest; }};
+    return *add_submission(request);
   };
   const std::string id = submit_preview("unused").record.id.to_bytes();
-  ASSERT_EQ(deliver_reports().size(), 1);
+  ASSERT_THAT(deliver_to_patients(), ElementsAre("A"));
   change_record(id, [&](wire::SpooledRequest& stored) {
     stored.clear_preview_sample_digest();
     stored.set_preview_digest("stored");
