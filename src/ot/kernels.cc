@@ -145,6 +145,9 @@ constexpr uint64_t kBothWords = 0x0000000100000001;
 // The matrix, the LPN code and the hash take turns, each on this many rows. Their 160 lines of the table fit the L1
 // cache.
 constexpr size_t kStepRowCount = 16;
+// The hash of a step prefetches this many taps of each row of the next step, and the LPN code the others. So the memory
+// is busy during both. See journal/ot-roofline.md.
+constexpr size_t kHashTapCount = 6;
 
 // Generates the taps of consecutive steps, as offsets in 64-bit words of the table, and keeps those of the last ones.
 template <typename Vector>
@@ -276,8 +279,9 @@ class RowEncoder {
     asm volatile("");  // GCC 12 deletes the calls of a function that only prefetches.
   }
 
-  // `offsets` are the step's taps.
-  HWY_NOINLINE HWY_FLATTEN void encode_step(size_t step_index, const uint32_t* offsets, Block* cots) {
+  // `offsets` are the step's taps, and `next_offsets` those to prefetch.
+  HWY_NOINLINE HWY_FLATTEN void encode_step(size_t step_index, const uint32_t* offsets, const uint32_t* next_offsets,
+                                            Block* cots) {
     const uint64_t* const table = table_;
     const size_t first_row_index = step_index * kStepRowCount;
     const Block* const leaves = leaves_ + first_row_index * kTreesPerGroup;
@@ -302,6 +306,9 @@ class RowEncoder {
       }
       TWINFER_UNROLL
       for (size_t tap = 0; tap < kTapCount; ++tap) {
+        if (tap >= kHashTapCount) {
+          __builtin_prefetch(table + next_offsets[tap * kStepRowCount + row]);
+        }
         const auto* entry = reinterpret_cast<const Block*>(table + offsets[tap * kStepRowCount + row]);
         TWINFER_UNROLL
         for (size_t part = 0; part < kPartCount; ++part) {
@@ -389,8 +396,8 @@ HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta, Vect
   }
 }
 
-// The table exceeds the L2 cache. So the hash of a step prefetches the next step's lines between its AES rounds, and
-// the LPN code finds them in the L1 cache. See journal/ot-roofline.md.
+// The table exceeds the L2 cache. So each step prefetches the next one's lines, and the LPN code finds them in the L1
+// cache.
 template <typename Vector, bool kIsSender>
 class GroupEncoder {
  public:
@@ -406,7 +413,7 @@ class GroupEncoder {
     }
     if (pads == nullptr) {
       for (size_t step_index = 0; step_index < step_count_; ++step_index) {
-        for (size_t tap = 0; tap < kTapCount; ++tap) {
+        for (size_t tap = 0; tap < kHashTapCount; ++tap) {
           encoder_.template prefetch_tap<kStepRowCount>(taps_.get_offsets(step_index + 1), tap);
         }
         encode_step(step_index, trees_.leaves + step_index * kStepOtCount);
@@ -433,14 +440,14 @@ class GroupEncoder {
   // A pass is one call of hash_cots().
   static constexpr size_t kPassVectorCount = kIsSender ? kUnrollCount / 2 : kUnrollCount;
   static constexpr size_t kPassRowCount = kPassVectorCount / kPartCount;
-  static_assert(kLeadStepCount < TapReader<Vector>::kKeptStepCount && kTapCount == kAesRoundCount);
+  static_assert(kLeadStepCount < TapReader<Vector>::kKeptStepCount && kHashTapCount <= kAesRoundCount);
 
   // After the last step, the prefetches repeat an earlier one's.
   HWY_INLINE void encode_step(size_t step_index, Block* cots) {
     if (step_index + kLeadStepCount < step_count_) {
       taps_.generate_step(step_index + kLeadStepCount);
     }
-    encoder_.encode_step(step_index, taps_.get_offsets(step_index), cots);
+    encoder_.encode_step(step_index, taps_.get_offsets(step_index), taps_.get_offsets(step_index + 1), cots);
   }
 
   template <bool kIsWide>
@@ -464,7 +471,12 @@ class GroupEncoder {
         }
         hash_cots<Vector, kIsSender, kIsWide>(
             cipher, delta, cots, batch, step_offset * kStepOtCount + row * kTreesPerGroup,
-            [&](size_t tap) HWY_ATTR { encoder_.template prefetch_tap<kPassRowCount>(next_offsets + row, tap); });
+            [&](size_t round_index) HWY_ATTR {
+              const size_t tap = round_index * kHashTapCount / kAesRoundCount;
+              if ((round_index + 1) * kHashTapCount / kAesRoundCount > tap) {
+                encoder_.template prefetch_tap<kPassRowCount>(next_offsets + row, tap);
+              }
+            });
       }
     }
   }

@@ -15,9 +15,12 @@ namespace {
 constexpr size_t kTableCount = 4;
 
 // What a scan needs beside its OTs, per OT: the bits that it sends each way with their packet headers, and its CPU time
-// as a multiple of an OT's with the smallest table. Measured for ResNet-18; deeper networks are within a quarter.
-constexpr double kOtherBitsPerOt = 3.2;
-constexpr double kOtherTimeFactor = 1.25;
+// as a multiple of an OT's with the smallest table. Measured for ResNet-18.
+constexpr double kOtherBitsPerOt = 3.8;
+constexpr double kOtherTimeFactor = 0.9;
+
+// A smaller table sends about a tenth more per scan, and the measurement varies by as much as this factor.
+constexpr double kMinGainOfSmallerTable = 1.05;
 
 double get_thread_time_ns() {
   timespec time{};
@@ -98,7 +101,8 @@ const Parameters& choose_parameters(std::span<const double> ot_times_ns, size_t 
     return std::max(cpu_ns / static_cast<double>(core_count),
                     (get_bits_per_ot(parameters) + kOtherBitsPerOt) * 1000 / link_mbit_s);
   };
-  return *std::ranges::min_element(sets, {}, get_scan_ns);
+  const double max_scan_ns = kMinGainOfSmallerTable * get_scan_ns(*std::ranges::min_element(sets, {}, get_scan_ns));
+  return *std::ranges::find_if(sets, [&](const Parameters& set) { return get_scan_ns(set) <= max_scan_ns; });
 }
 
 }  // namespace twinfer::ot

@@ -12,6 +12,7 @@ namespace twinfer::ot {
 // threads for some tens of milliseconds, and takes less memory than the bases of a session with the largest set.
 std::vector<double> measure_ot_times(size_t thread_count);
 
+// The largest table whose predicted rate is within 5% of the best.
 // `ot_times_ns` is a result of measure_ot_times(). `link_mbit_s` is positive.
 const Parameters& choose_parameters(std::span<const double> ot_times_ns, size_t core_count, double link_mbit_s);
 

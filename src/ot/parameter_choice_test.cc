@@ -12,13 +12,18 @@ TEST(ParameterChoiceTest, TheTableShrinksOnlyWhileTheCoresLimitTheServer) {
   };
   EXPECT_EQ(choose_name(4, 100), "ferret_b12");
   EXPECT_EQ(choose_name(8, 1000), "ferret_b12");
-  EXPECT_EQ(choose_name(4, 1000), "ferret_b11");
-  EXPECT_EQ(choose_name(14, 5000), "ferret_b10");
+  EXPECT_EQ(choose_name(3, 1000), "ferret_b11");
+  EXPECT_EQ(choose_name(10, 5000), "ferret_b10");
   EXPECT_EQ(choose_name(4, 10000), "ferret_b9");
 }
 
 TEST(ParameterChoiceTest, ALargeCacheKeepsTheSetWithTheLeastTraffic) {
   EXPECT_EQ(choose_parameters(std::array{4.0, 4.0, 4.1, 4.2}, 4, 10000).name, "ferret_b12");
+}
+
+TEST(ParameterChoiceTest, AnAlmostEqualRateTakesTheSetWithLessTraffic) {
+  EXPECT_EQ(choose_parameters(std::array{30.0, 20.0, 10.8, 10.0}, 4, 10000).name, "ferret_b10");
+  EXPECT_EQ(choose_parameters(std::array{30.0, 20.0, 11.2, 10.0}, 4, 10000).name, "ferret_b9");
 }
 
 TEST(ParameterChoiceTest, EverySetHasATime) {
