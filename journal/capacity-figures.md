@@ -54,4 +54,5 @@ A smaller LPN table trades bytes for CPU time, but these runs did not record the
 scans/s, against 2.5 in 0.2.1. So with these bytes, three small pairs could serve 6.6 scans/s only on full links, whatever their
 processor. At 65 MB, 5 Gbit/s carries 9.7.
 
-Both builds send 7 to 9 MB more per scan on the large pair than on the small ones. We did not find out why.
+Both builds send 7 to 9 MB more per scan on the large pair than on the small ones. That was the cost model's choice for 5 Gbit/s:
+shorter gates, which send more and take 82M OTs instead of 113M. [Carry networks](carry-networks.md) changed it.

@@ -28,7 +28,13 @@ over GF(2):
 | `ferret_b10` | 177.9 | 164.8 | **141.3** | 149.8 |
 | `ferret_b9` | 175.1 | 164.7 | **144.0** | 150.7 |
 
-We did not rerun the generic estimator for the two new sets. emp-ot reports higher costs for all of its attacks.
+We later ran the generic estimator, `Code_estimators` at 969ef60 with the overflow fix that emp-ot documents, for the two smallest
+sets. Each figure equals emp-ot's:
+
+| Set | Gauss | Statistical decoding | SD-ISD | BJMM | Hybrid | Regular ISD: permutations |
+|---|---|---|---|---|---|---|
+| `ferret_b10` | 232.7 | 386.8 | 222.0 | 217.9 | 189.8 | 249.1 |
+| `ferret_b9` | 227.8 | 381.3 | 215.8 | 211.8 | 186.3 | 243.2 |
 
 ## How a session chooses
 
@@ -40,8 +46,9 @@ We did not rerun the generic estimator for the two new sets. emp-ot reports high
 | **Timing four tables in turn, on all workers** | Chosen. Four tables stand for the other direction, the bundles and other tenants, and take less memory than the largest bases |
 | Switching between bundles, by the measured time of real tasks | It would follow the neighbours. A larger table needs a conversion iteration, each order would name its set, and memory would be reserved for the largest. Not built |
 
-A server takes the set with the least time per OT at the busier of its cores and its link. Beside an OT, a scan sends 3.2 bits
-each way and computes 1.25 times as long as an OT with the smallest table. The session takes the smaller of both servers'
+A server predicts each set's time per OT at the busier of its cores and its link, and takes the largest table within 5% of the least.
+Beside an OT, a scan sends 3.8 bits each way and computes 0.9 times as long as an OT with the smallest table. Those are ResNet-18's
+bytes with [85M OTs](carry-networks.md), and the shares of a saturated leader's profile. The session takes the smaller of both servers'
 tables, since the slower server limits the pair. The measurement is in the command and not in `Server`, so the simulator stays
 deterministic. It reads the threads' CPU clocks, so that other processes on the same cores change only the cache's state.
 
