@@ -21,7 +21,7 @@ So copies, zeroing and checksums are no lever. The gathers are, and then the num
 
 ## The order of the loops
 
-`bench/ot/lpn_loops.cc` runs trees, matrix, gathers and hash without the protocol, in ten orders. CPU time in ns per OT on an idle
+A prototype, bench/ot/lpn_loops.cc of commit `c1301345`, runs trees, matrix, gathers and hash without the protocol, in ten orders. CPU time in ns per OT on an idle
 Zen 3 VM (family 25), as medians of six runs. With 28 threads, each has a busy sibling on its core.
 
 | Order | 4 MiB: 1 thread | 2 servers of 14 | 6 servers of 4 | 8 MiB: 2 of 14 | 16 MiB: 2 of 14 |
