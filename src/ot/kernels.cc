@@ -11,6 +11,13 @@
 
 #include "ot/tree_expansion-inl.h"
 
+#ifndef HASH_TAP_COUNT
+#define HASH_TAP_COUNT 10
+#define GATHER_TAP_COUNT 0
+#define LOCALITY 3
+#define STEP_ROW_COUNT 16
+#endif
+
 HWY_BEFORE_NAMESPACE();
 namespace twinfer::ot::HWY_NAMESPACE {
 
@@ -144,7 +151,7 @@ constexpr uint64_t kBothWords = 0x0000000100000001;
 
 // The matrix, the LPN code and the hash take turns, each on this many rows. Their 160 lines of the table fit the L1
 // cache.
-constexpr size_t kStepRowCount = 16;
+constexpr size_t kStepRowCount = STEP_ROW_COUNT;
 
 // Generates the taps of consecutive steps, as offsets in 64-bit words of the table, and keeps those of the last ones.
 template <typename Vector>
@@ -271,13 +278,13 @@ class RowEncoder {
   HWY_INLINE void prefetch_tap(const uint32_t* offsets, size_t tap) const {
     TWINFER_UNROLL
     for (size_t row = 0; row < kRowCount; ++row) {
-      __builtin_prefetch(table_ + offsets[tap * kStepRowCount + row]);
+      __builtin_prefetch(table_ + offsets[tap * kStepRowCount + row], 0, LOCALITY);
     }
     asm volatile("");  // GCC 12 deletes the calls of a function that only prefetches.
   }
 
   // `offsets` are the step's taps.
-  HWY_NOINLINE HWY_FLATTEN void encode_step(size_t step_index, const uint32_t* offsets, Block* cots) {
+  HWY_NOINLINE HWY_FLATTEN void encode_step(size_t step_index, const uint32_t* offsets, const uint32_t* next_offsets, Block* cots) {
     const uint64_t* const table = table_;
     const size_t first_row_index = step_index * kStepRowCount;
     const Block* const leaves = leaves_ + first_row_index * kTreesPerGroup;
@@ -302,6 +309,9 @@ class RowEncoder {
       }
       TWINFER_UNROLL
       for (size_t tap = 0; tap < kTapCount; ++tap) {
+        if (tap + GATHER_TAP_COUNT >= kTapCount) {
+          __builtin_prefetch(table + next_offsets[tap * kStepRowCount + row], 0, LOCALITY);
+        }
         const auto* entry = reinterpret_cast<const Block*>(table + offsets[tap * kStepRowCount + row]);
         TWINFER_UNROLL
         for (size_t part = 0; part < kPartCount; ++part) {
@@ -406,7 +416,7 @@ class GroupEncoder {
     }
     if (pads == nullptr) {
       for (size_t step_index = 0; step_index < step_count_; ++step_index) {
-        for (size_t tap = 0; tap < kTapCount; ++tap) {
+        for (size_t tap = 0; tap < HASH_TAP_COUNT; ++tap) {
           encoder_.template prefetch_tap<kStepRowCount>(taps_.get_offsets(step_index + 1), tap);
         }
         encode_step(step_index, trees_.leaves + step_index * kStepOtCount);
@@ -440,7 +450,7 @@ class GroupEncoder {
     if (step_index + kLeadStepCount < step_count_) {
       taps_.generate_step(step_index + kLeadStepCount);
     }
-    encoder_.encode_step(step_index, taps_.get_offsets(step_index), cots);
+    encoder_.encode_step(step_index, taps_.get_offsets(step_index), taps_.get_offsets(step_index + 1), cots);
   }
 
   template <bool kIsWide>
@@ -464,7 +474,11 @@ class GroupEncoder {
         }
         hash_cots<Vector, kIsSender, kIsWide>(
             cipher, delta, cots, batch, step_offset * kStepOtCount + row * kTreesPerGroup,
-            [&](size_t tap) HWY_ATTR { encoder_.template prefetch_tap<kPassRowCount>(next_offsets + row, tap); });
+            [&](size_t tap) HWY_ATTR {
+              if ((tap + 1) * HASH_TAP_COUNT / kTapCount != tap * HASH_TAP_COUNT / kTapCount) {
+                encoder_.template prefetch_tap<kPassRowCount>(next_offsets + row, tap * HASH_TAP_COUNT / kTapCount);
+              }
+            });
       }
     }
   }
