@@ -12,7 +12,7 @@ namespace {
 
 // In a busy server, the other direction's table, the bundles and other tenants take most of the L3 cache. So the
 // measurement reads this many tables in turn.
-constexpr size_t kTableCount = 4;
+const size_t kTableCount = std::getenv("TABLE_COUNT") == nullptr ? 4 : std::stoul(std::getenv("TABLE_COUNT"));
 
 // What a scan needs beside its OTs, per OT: the bits that it sends each way with their packet headers, and its CPU time
 // as a multiple of an OT's with the smallest table. Measured for ResNet-18; deeper networks are within a quarter.
