@@ -31,6 +31,18 @@ void OfferAllocator::set_demands(ClientKey key, const std::string& hospital_name
   clients_[key] = {hospital_name, std::move(demands), now};
 }
 
+void OfferAllocator::record_admission(ModelVersionId version_id, TimePoint now) {
+  blocked_versions_.erase(version_id);
+  std::erase_if(admission_times_, [now](const auto& entry) { return now - entry.second > kMinBacklogAge; });
+  admission_times_[version_id] = now;
+}
+
+bool OfferAllocator::is_pool_reserved(ModelVersionId version_id, const PairLoad& load, TimePoint now) const {
+  const auto admission = admission_times_.find(version_id);
+  return 1 - load.pool_deficit < kBacklogReserveFraction && admission != admission_times_.end() &&
+         now - admission->second < load.target;
+}
+
 // A fast model's flood keeps the backlog above the spare capacity of a slow model, until its offers pause.
 bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target,
                                 TimePoint now) const {
@@ -84,12 +96,20 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
     }
   }
   offers.has_widespread_expiry = update_widespread_expiry(version_id, now);
+  const bool is_reserved = !offers.has_expiring_demand && is_pool_reserved(version_id, load, now);
+  std::vector<ClientKey> eligible_keys;
+  for (const auto& [key, scan_count] : offers.scan_counts) {
+    if (!is_reserved || !clients_.at(key).demands.at(version_id).can_wait()) {
+      eligible_keys.push_back(key);
+    }
+  }
   const Decision decision = decide_admission(load, {.is_bulk = true});
-  if (decision == Decision::kNoBundle || decision == Decision::kNoMemory) {
+  if (decision == Decision::kNoBundle || decision == Decision::kNoMemory ||
+      (eligible_keys.empty() && !offers.scan_counts.empty())) {
     blocked_versions_.erase(version_id);
     return offers;
   }
-  if (offers.scan_counts.empty()) {
+  if (eligible_keys.empty()) {
     return offers;
   }
   BlockedVersion& version = blocked_versions_.try_emplace(version_id, BlockedVersion{now, now}).first->second;
@@ -103,17 +123,17 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
   }
   // The lowest is first. A client may have only one request, so it gets a second offer after the others have one.
   // Hospitals of equal urgency alternate, and all recent requests are equally urgent.
-  const auto get_rank = [&](const auto& entry) {
-    const WaitingClient& client = clients_.at(entry.first);
+  const auto get_rank = [&](ClientKey key) {
+    const WaitingClient& client = clients_.at(key);
     const auto [priority, age, is_expiring] = client.demands.at(version_id);
     const std::tuple urgency(priority, !is_expiring, age > Duration::zero(), -age);
-    return std::tuple(priority == Priority::kBackfill, entry.second,
+    return std::tuple(priority == Priority::kBackfill, offers.scan_counts.at(key),
                       offer_number_ % kRoundRobinOfferInterval == 0 ? std::nullopt : std::optional(urgency),
                       last_offer_numbers_[client.hospital_name]);
   };
   for (uint32_t count = count_spare_scans(load); count > 0; --count) {
-    auto& [key, scan_count] = *std::ranges::min_element(offers.scan_counts, {}, get_rank);
-    ++scan_count;
+    const ClientKey key = *std::ranges::min_element(eligible_keys, {}, get_rank);
+    ++offers.scan_counts.at(key);
     last_offer_numbers_[clients_.at(key).hospital_name] = ++offer_number_;
   }
   return offers;

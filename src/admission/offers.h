@@ -20,6 +20,11 @@ struct Demand {
   // Zero for a recent request, which goes before the backlog of an outage or an overload.
   Duration age{};
   bool is_expiring = false;
+
+  // True for backfill and for a live backlog.
+  bool can_wait() const {
+    return priority == Priority::kBackfill || (priority == Priority::kLive && age > Duration::zero());
+  }
 };
 using Demands = std::map<ModelVersionId, Demand>;
 
@@ -38,7 +43,7 @@ class OfferAllocator {
   // Replaces the client's demands. They expire after kLagLimit.
   void set_demands(ClientKey key, const std::string& hospital_name, Demands demands, TimePoint now);
   // The leader has started a scan of the version.
-  void record_admission(ModelVersionId version_id) { blocked_versions_.erase(version_id); }
+  void record_admission(ModelVersionId version_id, TimePoint now);
   // Call it once per report and version.
   Offers allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now);
 
@@ -67,10 +72,13 @@ class OfferAllocator {
 
   // Returns Offers::has_widespread_expiry.
   bool update_widespread_expiry(ModelVersionId version_id, TimePoint now);
+  // Whether the rest of the pool is for new scans. It is not if the version has started none for its latency target.
+  bool is_pool_reserved(ModelVersionId version_id, const PairLoad& load, TimePoint now) const;
   // Whether the version must leave the spare capacity to a blocked one.
   bool must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target, TimePoint now) const;
 
   std::map<ModelVersionId, BlockedVersion> blocked_versions_;
+  std::map<ModelVersionId, TimePoint> admission_times_;  // The last ones within kMinBacklogAge.
   std::map<ModelVersionId, WidespreadExpiry> widespread_expiries_;
   std::map<ClientKey, WaitingClient> clients_;
   std::map<std::string, uint64_t> last_offer_numbers_;  // By hospital.

@@ -20,7 +20,7 @@ class OfferAllocatorTest : public ::testing::Test {
       for (const auto& [key, count] : allocator_.allocate_offers({}, load_, now_).scan_counts) {
         counts[key] += count;
         if (count > 0) {
-          allocator_.record_admission({});
+          allocator_.record_admission({}, now_);
         }
       }
     }
@@ -37,6 +37,17 @@ TEST_F(OfferAllocatorTest, OffersEqualTheSpareCapacity) {
   EXPECT_THAT(count_offers({{}, {}}, 1), ElementsAre(2, 2));
   load_.backlog = 800ms;
   EXPECT_THAT(count_offers({{}, {}}, 1), ElementsAre(0, 0));
+}
+
+TEST_F(OfferAllocatorTest, TheEndOfADeepPoolIsForNewUrgentAndExpiringRequests) {
+  load_.set_pool_deficit({.free_count = 8, .capacity = 144});
+  // One per latency target, so that a pool which cannot grow starves no backlog.
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min}, {Priority::kBackfill, 1min}}, 60), ElementsAre(2, 0));
+  EXPECT_THAT(count_offers({{Priority::kLive, 0s}}, 20), ElementsAre(20));
+  EXPECT_THAT(count_offers({{Priority::kUrgent, 1min}}, 20), ElementsAre(20));
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min, /*is_expiring=*/true}}, 20), ElementsAre(20));
+  load_.set_pool_deficit({.free_count = 10, .capacity = 144});
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min}}, 20), ElementsAre(20));
 }
 
 TEST_F(OfferAllocatorTest, BackfillWaitsForAnotherHospitalsLateScans) {
@@ -61,7 +72,7 @@ TEST_F(OfferAllocatorTest, FloodOfAFastModelPausesUntilASlowModelHasSpareCapacit
     for (size_t index = 0; index < report_count; ++index) {
       allocator_.set_demands(1, "other", {{slow_id, {}}}, now_);
       if (allocator_.allocate_offers(slow_id, slow_load, now_).get_count(1) > 0) {
-        allocator_.record_admission(slow_id);
+        allocator_.record_admission(slow_id, now_);
       }
       offer_count += count_offers({{}}, 1)[0];
     }

@@ -27,6 +27,9 @@ inline constexpr uint32_t kStudyScanCount = 3;
 // The highest fraction of a pair's rate at which a hospital's tokens return. The busiest of 40 Zipf hospitals sends
 // 23%.
 inline constexpr double kTokenRateFraction = 0.25;
+// A backlog or a backfill gets no offer while less than this fraction of the pool's bundles and triples is left: three
+// studies by default. New scans then meet the target also without a token. See journal/failures-at-the-peak.md.
+inline constexpr double kBacklogReserveFraction = 1.0 / 16;
 // At most this fraction of a resource is reserved, so that a small pool still serves bulk scans.
 inline constexpr double kMaxReserveFraction = 1.0 / 3;
 
@@ -63,8 +66,8 @@ inline constexpr double kExpiringAgeFraction = 0.85;
 inline constexpr double kOverloadExpiringAgeFraction = 0.5;
 // From this fraction it may also use a token. Earlier, younger requests with tokens would pass older ones without.
 inline constexpr double kPromotionAgeFraction = 0.93;
-// No younger request is expiring, or delays newer ones. With short deadlines, that would make every scan of an overload
-// late and save none.
+// The age from which a late request belongs to the backlog, unless an outage has put it there. No younger request is
+// expiring, or delays newer ones. With short deadlines, that would make every scan of an overload late and save none.
 inline constexpr Duration kMinBacklogAge = 5 * kDefaultLatencyTarget;
 // New scans yield to a backlog for at most this many of its deadlines. One that lasts longer is a flood, or competes
 // with one, and would keep them late for good.

@@ -115,9 +115,10 @@ class Router {
 
     bool has_late_request() const { return !bulk.empty() && std::get<Priority>(*bulk.begin()) != Priority::kBackfill; }
     bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
-    // The submission time from which requests are recent.
+    Duration get_backlog_age() const { return std::max(kMinBacklogAge, 2 * reference_load.target); }
+    // The submission time from which requests are recent, and not part of the backlog.
     TimePoint get_recent_time(TimePoint now) const {
-      return is_oldest_first ? TimePoint::max() : std::max(now - 2 * reference_load.target, outage_time);
+      return is_oldest_first ? TimePoint::max() : std::max(now - get_backlog_age(), outage_time);
     }
   };
   struct Candidate {

@@ -78,7 +78,7 @@ class ClientService::Responder final : public AttemptClient {
       client->connection->send_message(response, std::move(payload));
     }
     if (update.has_accepted()) {
-      service_.offer_allocator_.record_admission(version_id_);
+      service_.offer_allocator_.record_admission(version_id_, service_.server_.loop.get_time());
     }
     if (update.has_output()) {
       service_.usage_.count_attempt(hospital_name_, model_name_, version_id_, attempt_id_);

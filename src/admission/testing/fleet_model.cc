@@ -429,7 +429,7 @@ class FleetModel {
       send_reply(pair, attempt, is_admitted(decision) ? Reply::kAccepted : Reply::kRefused);
       pair.tracker.record_decision(name, attempt.attempt_class, decision, get_cost(attempt.version_index), now_);
       if (is_admitted(decision)) {
-        pair.allocator.record_admission(get_version_id(attempt.version_index));
+        pair.allocator.record_admission(get_version_id(attempt.version_index), now_);
         --pair.bundle_counts[attempt.version_index];
         pair.last_scan_time = now_;
         pair.tracker.start_scan(next_key_, get_cost(attempt.version_index), now_);
