@@ -16,6 +16,7 @@ from pathlib import Path
 from create_trace import HOSPITAL_COUNT, draw_arrivals
 from harness.cluster import Cluster, get_server_names
 from harness.json_lines import Json, parse_json_lines
+from harness.polling import wait_until
 from harness.programs import DEFAULT_BINARY, Program
 
 DIGEST_BYTES = 32
@@ -94,6 +95,17 @@ def run_loads(cluster: Cluster, models: list[Path], options: argparse.Namespace)
     print("the busiest model:", describe_latencies([line for line in history if line["model"] == models[0].stem]))
 
 
+def time_restart(cluster: Cluster) -> None:
+    name = get_server_names(0)[0]
+    cluster.kill_node(name)
+    start_time_s = time.monotonic()
+    cluster.restart_node(name)
+    wait_until(lambda: cluster.read_metrics(name)["placed_model_count"], 120, f"{name} has planned its versions")
+    planning_time_s = time.monotonic() - start_time_s
+    wait_until(lambda: cluster.read_metrics(name)["pool_bundle_count"], 120, f"{name} has a bundle")
+    print(f"restart: its plans after {planning_time_s:.1f} s, a bundle after {time.monotonic() - start_time_s:.1f} s")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--model", type=Path, required=True)
@@ -126,6 +138,7 @@ def main() -> None:
         time.sleep(options.warm_up_s)
         print("idle:", describe_leaders(cluster, options.pair_count), flush=True)
         run_loads(cluster, models, options)
+        time_restart(cluster)
 
 
 if __name__ == "__main__":

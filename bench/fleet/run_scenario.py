@@ -218,7 +218,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--model", type=Path, required=True, help="a .twm file")
-    parser.add_argument("--slow-model", type=Path, help="a .twm file with another name")
+    parser.add_argument("--slow-model", type=Path, help=f"a .twm file; its target is {SLOW_MODEL_TARGET_S} s")
     parser.add_argument("--scans", type=Path, required=True, help="a directory of PNG files")
     parser.add_argument("--saturated-rate", type=float, default=REFERENCE_SATURATED_RATE, help="scans/s of one pair")
     parser.add_argument("--pairs", type=int)
@@ -243,6 +243,9 @@ def main() -> None:
     program = Program(options.binary.resolve(), sorted(os.sched_getaffinity(0)))
     flags = ["--pairs", options.pairs, "--server-cores", options.server_cores]
     flags += ["--server-set", f"memory_limit_mib={options.memory_limit_mib}"]
+    if options.slow_model:
+        name = program.run_json_command("model", "inspect", options.slow_model)["name"]
+        flags += ["--server-set", f"model_latency_targets_s.{name}={SLOW_MODEL_TARGET_S}"]
     with (
         enter_private_network(),
         tempfile.TemporaryDirectory(prefix="twinfer-bench-") as directory,

@@ -39,8 +39,8 @@ void OfferAllocator::record_admission(ModelVersionId version_id, TimePoint now) 
 
 bool OfferAllocator::is_pool_reserved(ModelVersionId version_id, const PairLoad& load, TimePoint now) const {
   const auto admission = admission_times_.find(version_id);
-  return 1 - load.pool_deficit < kBacklogReserveFraction && admission != admission_times_.end() &&
-         now - admission->second < load.target;
+  return load.slot_count < kBacklogReserveCount && 1 - load.pool_deficit < kRefillFraction &&
+         admission != admission_times_.end() && now - admission->second < load.target;
 }
 
 // A fast model's flood keeps the backlog above the spare capacity of a slow model, until its offers pause.

@@ -39,14 +39,18 @@ TEST_F(OfferAllocatorTest, OffersEqualTheSpareCapacity) {
   EXPECT_THAT(count_offers({{}, {}}, 1), ElementsAre(0, 0));
 }
 
-TEST_F(OfferAllocatorTest, TheEndOfADeepPoolIsForNewUrgentAndExpiringRequests) {
+TEST_F(OfferAllocatorTest, TheEndOfThePoolIsForNewUrgentAndExpiringRequests) {
+  load_.slot_count = 8;
   load_.set_pool_deficit({.free_count = 8, .capacity = 144});
   // One per latency target, so that a pool which cannot grow starves no backlog.
   EXPECT_THAT(count_offers({{Priority::kLive, 1min}, {Priority::kBackfill, 1min}}, 60), ElementsAre(2, 0));
   EXPECT_THAT(count_offers({{Priority::kLive, 0s}}, 20), ElementsAre(20));
   EXPECT_THAT(count_offers({{Priority::kUrgent, 1min}}, 20), ElementsAre(20));
   EXPECT_THAT(count_offers({{Priority::kLive, 1min, /*is_expiring=*/true}}, 20), ElementsAre(20));
-  load_.set_pool_deficit({.free_count = 10, .capacity = 144});
+  load_.slot_count = 9;
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min}}, 20), ElementsAre(20));
+  load_.slot_count = 8;
+  load_.set_pool_deficit({.free_count = 8, .capacity = 16});
   EXPECT_THAT(count_offers({{Priority::kLive, 1min}}, 20), ElementsAre(20));
 }
 

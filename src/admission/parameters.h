@@ -27,9 +27,9 @@ inline constexpr uint32_t kStudyScanCount = 3;
 // The highest fraction of a pair's rate at which a hospital's tokens return. The busiest of 40 Zipf hospitals sends
 // 23%.
 inline constexpr double kTokenRateFraction = 0.25;
-// A backlog or a backfill gets no offer while less than this fraction of the pool's bundles and triples is left: three
-// studies by default. New scans then meet the target also without a token. See journal/failures-at-the-peak.md.
-inline constexpr double kBacklogReserveFraction = 1.0 / 16;
+// In bundles. A backlog or a backfill leaves this many, or the part of the pool that is refilled at full speed, so that
+// a burst of new scans meets the target.
+inline constexpr uint32_t kBacklogReserveCount = 3 * kStudyScanCount;
 // At most this fraction of a resource is reserved, so that a small pool still serves bulk scans.
 inline constexpr double kMaxReserveFraction = 1.0 / 3;
 

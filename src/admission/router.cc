@@ -276,9 +276,9 @@ bool Router::is_near_deadline(const Request& request, double age_fraction) const
 
 bool Router::is_expiring(const Request& request) const {
   const Queue& queue = queues_.at(request.version_id);
-  const bool has_seen_outage = request.submission_time <= queue.outage_time;
   return routing_time_ < queue.yield_end_time &&
-         is_near_deadline(request, has_seen_outage ? kExpiringAgeFraction : kOverloadExpiringAgeFraction);
+         is_near_deadline(request,
+                          queue.has_seen_outage(request) ? kExpiringAgeFraction : kOverloadExpiringAgeFraction);
 }
 
 bool Router::is_starved(const Request& request) const {
@@ -311,10 +311,16 @@ void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
 }
 
 // A promoted request may use its hospital's tokens and the reserve, and an urgent one never waits behind it.
+// Without an outage it may be part of a flood, so its age leaves the other scans their part of the slack.
 AttemptClass Router::get_attempt_class(const Request& request) const {
-  const bool is_promoted = (is_expiring(request) && is_near_deadline(request, kPromotionAgeFraction)) ||
-                           (request.priority == Priority::kUrgent && queues_.at(request.version_id).is_oldest_first);
-  return {.is_bulk = request.is_bulk && !is_promoted};
+  const Queue& queue = queues_.at(request.version_id);
+  if (request.priority == Priority::kUrgent && queue.is_oldest_first) {
+    return {};
+  }
+  if (request.is_bulk && is_expiring(request) && is_near_deadline(request, kPromotionAgeFraction)) {
+    return {.age = queue.has_seen_outage(request) ? Duration::zero() : queue.reference_load.get_spare_backlog()};
+  }
+  return {.is_bulk = request.is_bulk};
 }
 
 // While no late request waits, one that is slightly late is served late. Otherwise it must not make younger ones late.

@@ -114,6 +114,7 @@ class Router {
     TimePoint next_starved_start_time;  // From then on, a starved request goes before the live ones.
 
     bool has_late_request() const { return !bulk.empty() && std::get<Priority>(*bulk.begin()) != Priority::kBackfill; }
+    bool has_seen_outage(const Request& request) const { return request.submission_time <= outage_time; }
     bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
     Duration get_backlog_age() const { return std::max(kMinBacklogAge, 2 * reference_load.target); }
     // The submission time from which requests are recent, and not part of the backlog.
@@ -145,7 +146,7 @@ class Router {
   bool is_near_deadline(const Request& request, double age_fraction) const;
   bool is_expiring(const Request& request) const;
   bool is_starved(const Request& request) const;
-  // Without the age.
+  // Without a live request's own age.
   AttemptClass get_attempt_class(const Request& request) const;
   void route_live_requests(ModelVersionId version_id, Queue& queue, Priority priority, TimePoint now);
   // Calls `visit` for each bulk request that is due, in the order of service, until it returns false.

@@ -373,6 +373,14 @@ std::set<PairId> Client::list_congested_pairs(bool is_bulk) const {
   return congested_ids;
 }
 
+// A slow uplink also delays the other pairs' shares, and a second attempt would only lengthen its queue.
+bool Client::has_slow_path(PairChannel& channel) const {
+  return channel.get_upload_window().is_stalled(UploadWindow::kSlowUploadDuration) &&
+         std::ranges::all_of(pool_.get_channels(), [&](PairChannel* other) {
+           return other == &channel || other->get_upload_window().is_idle_and_fast();
+         });
+}
+
 bool Client::has_stalled_upload(PairId pair_id) const {
   return pool_.get_channel(pair_id).get_upload_window().is_stalled();
 }
@@ -396,7 +404,9 @@ admission::AttemptHealth Client::get_health(RequestIndex index, PairId pair_id) 
   if (channel.is_stalled() || (!attempt.is_accepted() && channel.has_unready_report())) {
     return admission::AttemptHealth::kStalled;
   }
-  return channel.is_lagging(attempt.get_id()) ? admission::AttemptHealth::kLagging : admission::AttemptHealth::kNormal;
+  return channel.is_lagging(attempt.get_id()) || (!attempt.is_accepted() && has_slow_path(attempt.get_channel()))
+             ? admission::AttemptHealth::kLagging
+             : admission::AttemptHealth::kNormal;
 }
 
 void Client::start_attempt(RequestIndex index, PairId pair_id, const admission::AttemptClass& attempt_class) {

@@ -188,6 +188,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void check_expiry(PendingRequest& pending);
   bool is_version_deleted(const PendingRequest& pending) const;
   Error explain_expiry(const PendingRequest& pending) const;
+  bool has_slow_path(PairChannel& channel) const;
   void close_attempt(PendingRequest& pending, PairId pair_id, Status status);
   // Ends the attempt, and excludes its pair until `earliest_retry_time`.
   void retry_request(PendingRequest& pending, PairId pair_id, const Error& error, TimePoint earliest_retry_time,

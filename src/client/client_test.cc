@@ -259,8 +259,7 @@ TEST_F(UplinkTest, FastUplinkCarriesABatchWithinASecond) {
   EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 100);
 }
 
-// A known failure.
-TEST_F(UplinkTest, DISABLED_ScanOnASlowPathGetsASecondAttempt) {
+TEST_F(UplinkTest, ScanOnASlowPathGetsASecondAttempt) {
   start_fleet(2);
   set_bandwidth(0, 0.2);
   submit_scans(2, admission::Priority::kUrgent);

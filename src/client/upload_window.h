@@ -52,7 +52,11 @@ class UploadWindow {
   bool is_full(bool is_bulk) const {
     return unanswered_bytes_ >= (is_bulk ? kMinBulkBytes : kMinLiveBytes) + accepted_bytes_;
   }
-  bool is_stalled() const { return unanswered_bytes_ > 0 && loop_.get_time() - progress_time_ > kMeasurementDuration; }
+  bool is_stalled(Duration duration = kMeasurementDuration) const {
+    return unanswered_bytes_ > 0 && loop_.get_time() - progress_time_ > duration;
+  }
+  // False if the uplink may be slow.
+  bool is_idle_and_fast() const { return unanswered_bytes_ == 0 && !was_last_upload_slow_; }
   bool was_last_upload_slow() const { return was_last_upload_slow_; }
   bool exceeds_bulk_minimum() const { return unanswered_bytes_ >= kMinBulkBytes; }
 

@@ -157,8 +157,8 @@ TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAfterACutOfHalfOfAShortDeadline)
   EXPECT_EQ(simulate_fleet(scenario, 4).refused_count, 0);
 }
 
-// A known failure. Without the flood, these links of 250 Mbit/s meet the target.
-TEST_F(FleetEventTest, DISABLED_FloodOfSlowLinksLeavesTheOtherHospitalsTimely) {
+// The links fall to 250 Mbit/s.
+TEST_F(FleetEventTest, FloodOfSlowLinksLeavesTheOtherHospitalsTimely) {
   const FleetScenario scenario{
       .pair_count = 4,
       .scans_per_s = 1.6,
@@ -166,6 +166,41 @@ TEST_F(FleetEventTest, DISABLED_FloodOfSlowLinksLeavesTheOtherHospitalsTimely) {
       .flood_scans_per_s = 40,
       .faults = {{.kind = FaultKind::kSlowLink, .start_s = 20, .duration_s = 60, .factor = 4}}};
   expect_p99_within_target(simulate_fleet(scenario, 4));
+}
+
+// 70% of the surviving pairs' capacity.
+TEST_F(FleetEventTest, AThirdOfThePairsIsLostAtThePeak) {
+  for (const size_t pair_count : {3, 12}) {
+    FleetScenario scenario{.mode = kWithDeepPool,
+                           .pair_count = pair_count,
+                           .noise_fraction = 0.1,
+                           .scans_per_s = 0.7 * static_cast<double>(pair_count),
+                           .duration_s = 300,
+                           .measure_start_s = 0};
+    for (size_t index = 0; index < pair_count / 3; ++index) {
+      scenario.faults.push_back({FaultKind::kPowerLoss, 40, scenario.duration_s, 1, index});
+    }
+    const FleetOutcome outcome = simulate_fleet(scenario, 8);
+    expect_p99_within_target(outcome);
+    EXPECT_LE(outcome.get_quantile(1), 10);
+  }
+}
+
+// 56% of the capacity. The pools are empty after the cut, and stay nearly so while the backlog lasts.
+TEST_F(FleetEventTest, NewScansOfFewPairsAreTimelyBesideTheBacklogOfAMinutesCut) {
+  const FleetOutcome outcome =
+      simulate_fleet({.mode = kWithDeepPool,
+                      .pair_count = 3,
+                      .noise_fraction = 0.1,
+                      .scans_per_s = 3 * 0.84,
+                      .duration_s = 260,
+                      .deadline_s = 200,
+                      .measure_start_s = 115,
+                      .faults = {{.kind = FaultKind::kPowerLoss, .start_s = 40, .duration_s = 60}}},
+                     kSeedCount);
+  fmt::print("drained after {:.0f} s\n", outcome.drain_end_s - 100);
+  expect_p99_within_target(outcome);
+  EXPECT_LE(outcome.get_quantile(1), 15);
 }
 
 TEST_F(FleetEventTest, LastingOverloadOfAllHospitalsKeepsMostResultsTimely) {

@@ -23,6 +23,8 @@ struct SupplyMode {
 };
 inline constexpr SupplyMode kWithDealers{1.41, 19.1e6, 0, 8, 1};
 inline constexpr SupplyMode kWithoutDealers{1.8, 44e6, 15e6, 2, 5};
+// Four cores of AMD family 25. The slots include the triples.
+inline constexpr SupplyMode kWithDeepPool{1.8, 42e6, 15e6, 1.5, 4, 144};
 inline constexpr SupplyMode kWithDealersAndMaskPerScan{1.41, 19.1e6, 38e6, 8, 1};
 
 enum class FaultKind { kKill, kPause, kPowerLoss, kSlowCpu, kSlowLink, kLongRoundTrip, kSupplyStop };
