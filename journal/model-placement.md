@@ -53,5 +53,5 @@ would return from a cut between the regions believing that it is alone. And a ga
 
 ## Limits
 
-A start still reads and plans every stored share, one at a time: 3.3 s of CPU for 8 versions of ResNet-18 (Intel family 6, one run). So 40 would take 16 s,
-above the promised recovery of 10 s. Loading the active versions first needs a state for a share that is stored and not yet checked. The failure of a pair whose leader has another operator is not seen, so only demand replaces it.
+A start [no longer reads the weights](failures-at-the-peak.md#a-start-with-many-versions).
+The failure of a pair whose leader has another operator is not seen, so only demand replaces it.

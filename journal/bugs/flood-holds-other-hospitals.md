@@ -35,4 +35,4 @@ limit of 10% on the same run). A first form used the admissions' mean rate over 
 
 **Still open.** A flood that saturates a server's network interface was seen once, on virtual machines. The fleet model shows the same
 effect on links that fall to 250 Mbit/s: the other hospitals' p99 is 4.1 s with a flood, and 2.3 s without. Whether the cause is the same is not known.
-`FloodOfSlowLinksLeavesTheOtherHospitalsTimely` is an expected failure.
+The model's case has since been [fixed](../failures-at-the-peak.md#known-issues), and the virtual machines' was not repeated.

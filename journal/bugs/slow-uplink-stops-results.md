@@ -42,8 +42,8 @@ An independent reviewer (a model) found two causes by reading:
 With the first form, the tester also got no result for 20 scans on 4 pairs at 1 Mbit/s, as before the fix, and 32 of 40 at 2 Mbit/s. The minimum windows exceed 5 s of
 such an uplink, and no refusal reduces them. No fix for these was tried.
 
-## Still open: a slow path to one pair
+## A slow path to one pair
 
 The same tester limited the path to one of two pairs to 200 kbit/s. 3 or 4 of 30 urgent scans then waited for the leader's refusal after 5 s, before and after
 the fix. No second attempt was built. A client cannot tell that path from its own busy uplink, on which a duplicate after a fixed delay would add
-load and cancel the share that is about to arrive. `ScanOnASlowPathGetsASecondAttempt` is an expected failure.
+load and cancel the share that is about to arrive. A [later change](../failures-at-the-peak.md#known-issues) tells them apart by the other pairs' uploads.

@@ -1,0 +1,103 @@
+# Failures at the peak
+
+## Problem
+
+Pairs without dealers now run near their capacity, so a failure leaves less slack. In the design study, three pairs of release 0.2.1 refused 51 of 420
+requests after losing one. After a cut of 60 s, their backlog took 194 s, and new scans waited for up to 160 s. The goals, for pairs of 4 cores:
+
+| Case | Load per pair | Goal |
+|---|---|---|
+| A third of the pairs are lost | 1.75 scans/s of a survivor | No request fails. Scans of the first 5 s take at most 10 s, and the others have a p99 of 3 s |
+| One operator is cut off for 60 s | 1.4 | No request fails. Each pair has a result within 15 s, new scans are timely from then on, and the backlog is gone within 120 s |
+
+We read these rates as those of a pair that saturates at 2.5 scans/s, so 70% and 56% of its capacity. No pair that we measured is that fast. With 57 MB per scan, 1 Gbit/s
+carries 2.2, and a backlog of 84 scans then leaves no margin in 120 s. The benchmarks therefore scale the rates to the measured capacity.
+
+## The fleet model
+
+Three pairs with the deep pool, 16 seeds. The loss of a third met its goal unchanged, since the [deep pool](deep-pool.md) covers the moved scans.
+After the cut, new scans were late for two reasons:
+
+- A cut ends each session and its pool. The backlog then takes every bundle above the reserve of 3, so for two minutes any burst finds the pool empty.
+- A new scan that had waited for 6 s counted as backlog, and went behind the whole of it.
+
+The cells are for new scans from 15 s after the cut: late %; slowest, s. The last figure is the worst seed's drain, s.
+
+| Option | Cores limit it to 1.5 scans/s, at 56% | The link limits it to 2.5, at 56% | The link limits it to 2.2, at 64% |
+|---|---|---|---|
+| Before | 2.2; 97; 130 | 4.6; 107; 136 | 12.6; 151; 174 |
+| The backlog leaves 6 bundles | 1.3; 95; 135 | 3.2; 119; 146 | 11.1; 154; 175 |
+| It leaves 9 | 0.7; 102; 145 | 2.0; 127; 155 | 10.1; 154; 176 |
+| It leaves 14 | 0.5; 109; 158 | 1.3; 134; 162 | 10.7; 155; 177 |
+| 9, and 6 tokens instead of 3 | 0.6; 103; 140 | 1.7; 133; 154 | 10.0; 155; 177 |
+| 9, and bulk scans may fill 65% of the slack | 0.9; 102; 144 | 2.6; 134; 155 | 11.6; 155; 176 |
+| **9, and a scan is backlog after 15 s instead of 6** | 0.6; 14; 142 | 2.0; 15; 155 | 12.6; 151; 177 |
+
+So the reserve gives the p99 and costs 15 to 20 s of the drain, and the later boundary gives the slowest scan at no cost. That boundary is the age that rules 6 and 8 of
+[Scheduling](../docs/scheduling.md) already used. The leader applies the reserve in its offers, so no message changed. Where the link is the limit, the goal is
+missed: online traffic alone then takes half of it, and the late scans wait for the link and not for bundles.
+
+The reserve first was a sixteenth of the pool, which left small pools unchanged. `BacklogAboveTheSpareCapacityWaitsBehindNewRequests` with one mask per scan and a pool of 16
+had been marginal for the same reason as above: without its cut, its late scans were timely. Late new scans in nine seeds, of 361:
+
+| Reserve for new scans | 3 | 5 | **8, half of the pool** |
+|---|---|---|---|
+| Late | 19 | 18 | 11 |
+| Seed 0, where the test allows 4 | 4 | 4 | 3 |
+
+One of the nine seeds fails that test's limit with each reserve.
+
+**Not built: a pool that outlives its session.** 144 bundles would cover the whole backlog, and drain it at the link's online rate in about half of the time. But a
+bundle's single use is proved per session, and TCP's backoff after 60 s rules out simply keeping the connections.
+
+## One mechanism instead of eight rules
+
+We did not find one. Each rule was removed or merged in the fleet model, and each time an earlier bug returned or grew:
+
+| Change | Effect |
+|---|---|
+| No rule 7, so only hospitals with a backlog wait | 723 requests expire instead of 0 while two of three pairs are down |
+| Rule 7 from one hospital, which would replace rule 6 | One flood raises the others' p99 from 4.1 to 29 s |
+| One threshold of 50% for expiring requests | After a cut with ample capacity, new scans' p99 is 17 s instead of 2.5 |
+| One threshold of 70% | 15 s, and 38 requests expire |
+| No tokens for requests at 93% of their deadline | 18 expire instead of 11 near the capacity |
+
+The rules choose between two goals that conflict, timely new scans and no expiry, and a flood must not trigger the second. Rule 8 has no case in that model, and was not tried.
+
+## Known issues
+
+| Issue | Outcome |
+|---|---|
+| A flood on slow links makes other hospitals late | Closed in the model. From 93% of their deadline, the flood's requests used tokens and the whole slack. They now get half of it, unless they have waited for an outage: the others' p99 is 3.0 s instead of 4.1. With half also after an outage, 21 requests expired instead of 11 |
+| A slow path to one pair gives no second attempt | Closed for live scans. An attempt lags once its pair has accepted nothing for 1 s while no other pair has an open or slow upload, which excludes a busy uplink. A new client on a slow uplink may send one needless copy |
+| Many stored versions slow a start | Closed, [below](#a-start-with-many-versions) |
+| Expiry near the capacity | 11 requests instead of 17, against 8 with the oldest first. Open |
+| Deadlines of at most 15 s | Letting an outage make them expiring left 87 of 275 expired. Also holding them behind others left 43, and would bring back [a bug](bugs/three-backlogs-refuse-short-deadlines.md). Open |
+| Readiness flaps with one bundle in 30 s | It stays. A test requires a model without any delivery to be unservable within 30 s, and the pair sees the same until then |
+| A large bundle outlasts a small model's pool; an urgent batch on a slow uplink; slow generation | Not attempted |
+
+## A start with many versions
+
+A start read, hashed and planned each share in turn: 0.4 s per version of ResNet-18, so 16 s for 40. It now reads only the headers, which the version ids
+authenticate, and plans on all cores. Each load already verified the weights, and a background pass loads one share per second, so a corrupt one is still found and copied.
+Until then the server lists it, as it does a file that is damaged while it runs.
+
+| Rejected option | Why |
+|---|---|
+| Whole shares in parallel | 40 shares are 3.6 GB to read, and each thread needs three copies in memory |
+| The active versions first | 20 of them still take 8 s, and placement needs every plan's size |
+
+## Real processes
+
+RESULTS
+
+## Separate machines
+
+One machine holds three pairs of 4 cores. These questions need more:
+
+1. What is the fewest pairs that hold 20 scans/s at a p99 of 3 s with level pools? The goal is 8. Routing among more pairs should allow a higher load per pair than three show.
+2. Does half as many again survive the silent loss of a third? A client then loses several of its connections at once.
+3. Do 64 pairs with 400 hospitals keep 90% of that rate per pair, and recover from a cut between the regions? Each client with a backlog connects to more pairs, and
+   on one machine that saturated the cores.
+
+[Measuring a fleet](../docs/fleet.md) has the commands.
