@@ -34,7 +34,7 @@ The cells are for new scans from 15 s after the cut: late %; slowest, s. The las
 | **9, and a scan is backlog after 15 s instead of 6** | 0.6; 14; 142 | 2.0; 15; 155 | 12.6; 151; 177 |
 
 So the reserve gives the p99 and costs 15 to 20 s of the drain, and the later boundary gives the slowest scan at no cost. That boundary is the age that rules 6 and 8 of
-[Scheduling](../docs/scheduling.md) already used. The leader applies the reserve in its offers, so no message changed. Where the link is the limit, the goal is
+[Scheduling](../docs/scheduling.md) already used. The leader applies the reserve in its offers, so it needs no rule in the client. Where the link is the limit, the goal is
 missed: online traffic alone then takes half of it, and the late scans wait for the link and not for bundles.
 
 The reserve first was a sixteenth of the pool, which left small pools unchanged. `BacklogAboveTheSpareCapacityWaitsBehindNewRequests` with one mask per scan and a pool of 16
@@ -45,7 +45,8 @@ had been marginal for the same reason as above: without its cut, its late scans 
 | Late | 19 | 18 | 11 |
 | Seed 0, where the test allows 4 | 4 | 4 | 3 |
 
-One of the nine seeds fails that test's limit with each reserve.
+One of the nine seeds fails that test's limit with each reserve. Half of the pool then failed another test: it delayed a backlog with 10 s left until that was
+expiring, and new scans had a p99 of 3.35 s. So a demand now says whether its deadline is within 15 s, and then ignores the reserve.
 
 **Not built: a pool that outlives its session.** 144 bundles would cover the whole backlog, and drain it at the link's online rate in about half of the time. But a
 bundle's single use is proved per session, and TCP's backoff after 60 s rules out simply keeping the connections.

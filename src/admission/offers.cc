@@ -125,7 +125,7 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
   // Hospitals of equal urgency alternate, and all recent requests are equally urgent.
   const auto get_rank = [&](ClientKey key) {
     const WaitingClient& client = clients_.at(key);
-    const auto [priority, age, is_expiring] = client.demands.at(version_id);
+    const auto [priority, age, is_expiring, is_due] = client.demands.at(version_id);
     const std::tuple urgency(priority, !is_expiring, age > Duration::zero(), -age);
     return std::tuple(priority == Priority::kBackfill, offers.scan_counts.at(key),
                       offer_number_ % kRoundRobinOfferInterval == 0 ? std::nullopt : std::optional(urgency),

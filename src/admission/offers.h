@@ -20,10 +20,11 @@ struct Demand {
   // Zero for a recent request, which goes before the backlog of an outage or an overload.
   Duration age{};
   bool is_expiring = false;
+  bool is_due = false;  // Its deadline is within kMinBacklogAge.
 
-  // True for backfill and for a live backlog.
+  // Whether it waits until the pool has its reserve for new scans.
   bool can_wait() const {
-    return priority == Priority::kBackfill || (priority == Priority::kLive && age > Duration::zero());
+    return priority == Priority::kBackfill || (priority == Priority::kLive && age > Duration::zero() && !is_due);
   }
 };
 using Demands = std::map<ModelVersionId, Demand>;

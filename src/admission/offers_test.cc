@@ -47,6 +47,7 @@ TEST_F(OfferAllocatorTest, TheEndOfThePoolIsForNewUrgentAndExpiringRequests) {
   EXPECT_THAT(count_offers({{Priority::kLive, 0s}}, 20), ElementsAre(20));
   EXPECT_THAT(count_offers({{Priority::kUrgent, 1min}}, 20), ElementsAre(20));
   EXPECT_THAT(count_offers({{Priority::kLive, 1min, /*is_expiring=*/true}}, 20), ElementsAre(20));
+  EXPECT_THAT(count_offers({{.age = 1min, .is_due = true}}, 20), ElementsAre(20));
   load_.slot_count = 9;
   EXPECT_THAT(count_offers({{Priority::kLive, 1min}}, 20), ElementsAre(20));
   load_.slot_count = 8;

@@ -431,7 +431,7 @@ Demands Router::find_demands(PairId pair_id, TimePoint now, Congestion congestio
     const Queue& queue = queues_.at(request.version_id);
     const bool is_recent = request.submission_time >= queue.get_recent_time(now);
     const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time,
-                        is_expiring(request)};
+                        is_expiring(request), request.deadline - now < kMinBacklogAge};
     Demand& first = demands.try_emplace(request.version_id, demand).first->second;
     const bool is_older = queue.is_oldest_first && demand.priority == first.priority && demand.age > first.age;
     first = demand.priority < first.priority || is_older ? demand : first;

@@ -237,7 +237,7 @@ TEST_F(RouterTest, LateRequestStatesItsDemandAndWaitsForAnOffer) {
   add_request(1, Priority::kLive, 1min);
   route_after(0s);
   EXPECT_TRUE(keys_.empty());
-  EXPECT_THAT(router_.find_demands(0, now_).at({}), ::testing::FieldsAre(Priority::kLive, 1min, false));
+  EXPECT_THAT(router_.find_demands(0, now_).at({}), ::testing::FieldsAre(Priority::kLive, 1min, false, false));
   loads_[0].offer_count = 1;
   route_after(100ms);
   EXPECT_THAT(keys_, ElementsAre(1));

@@ -54,6 +54,7 @@ wire::Demands encode_demands(const admission::Demands& demands) {
     entry.set_version_id(version_id.to_bytes());
     entry.set_priority(static_cast<uint32_t>(demand.priority));
     entry.set_is_expiring(demand.is_expiring);
+    entry.set_is_due(demand.is_due);
     entry.set_age_ms(static_cast<uint32_t>(std::clamp<int64_t>(demand.age / milliseconds(1), 0, UINT32_MAX)));
   }
   return message;
@@ -67,7 +68,7 @@ Result<admission::Demands> decode_demands(const wire::Demands& message) {
       return make_error(ErrorCode::kProtocolViolation, "a demand has the unknown priority {}", entry.priority());
     }
     demands[version_id] = {static_cast<admission::Priority>(entry.priority()), milliseconds(entry.age_ms()),
-                           entry.is_expiring()};
+                           entry.is_expiring(), entry.is_due()};
   }
   return demands;
 }
