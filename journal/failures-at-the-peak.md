@@ -90,7 +90,31 @@ Until then the server lists it, as it does a file that is damaged while it runs.
 
 ## Real processes
 
-RESULTS
+An otherwise idle VM with 32 Zen 3 cores (AMD family 25), through the shaper at 30 ms and 1 Gbit/s, with `bench/fleet/run_scenario.py`. Three pairs saturated at 1.50 scans/s each,
+so all rates are 60% of the goals'. Arrivals are Poisson studies without further bursts. Every result was exact. Each case ran once, and the earlier policy did not run, so **the gains above are
+shown only in the model**.
+
+**The cut** (`6235111a`, `--failure-s 15 --duration-s 195 --min-pool-bundle-count 16`) dropped every packet of the followers. The trace had 2.8 scans/s, against a mean of 2.5.
+
+| Measure | Result | Goal |
+|---|---|---|
+| Failed requests | 0 of 548 | Met |
+| A result from every pair | 6.7 s | Met |
+| The backlog is gone | 128 s, with no arrivals after 120 s | **Missed** |
+| New scans from 15 s on | Median 2.03 s. One study of 295 scans was late, with 8.5 to 9.1 s, when a burst had emptied the pools | **Missed** by one scan |
+| A leader's peak memory | 3,882 MiB before, 4,045 after | Met |
+
+From their first result the pairs served 4.3 scans/s and refilled their reserves, so the drain ran at their capacity. No order of service would meet both goals on that trace.
+
+**A slow model** (`6235111a`, `--duration-s 150 --min-pool-bundle-count 36`) was DenseNet-121 with random weights, at its default target of about 11 s, on two pairs with the memory limit of 16 GiB machines.
+
+| | ResNet-18: scans; slowest, s | Live DenseNet: scans; slowest, s | The flood's results/s |
+|---|---|---|---|
+| 75 s without a flood | 118; 2.65 | 4; 11.4 | |
+| 75 s with one | 107; 2.60 | 4; **24.4** | 0.24 |
+
+The design study had seen 429 of 567 live scans refused. The late scan made 16 attempts. A default target of 1.3 times the idle latency leaves less slack than one of the flood's scans takes,
+so its token was probably useless. The script now sets the goal's target of 20 s.
 
 ## Separate machines
 
