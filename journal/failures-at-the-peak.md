@@ -104,7 +104,7 @@ shown only in the model**.
 | New scans from 15 s on | Median 2.03 s. One study of 295 scans was late, with 8.5 to 9.1 s, when a burst had emptied the pools | **Missed** by one scan |
 | A leader's peak memory | 3,882 MiB before, 4,045 after | Met |
 
-From their first result the pairs served 4.3 scans/s and refilled their reserves, so the drain ran at their capacity. No order of service would meet both goals on that trace.
+From their first result the pairs served 4.3 scans/s and refilled their reserves, so the drain ran at their capacity.
 
 **A slow model** (`6235111a`, `--duration-s 150 --min-pool-bundle-count 36`) was DenseNet-121 with random weights, at its default target of about 11 s, on two pairs with the memory limit of 16 GiB machines.
 
