@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -18,11 +19,9 @@
 namespace twinfer::imaging {
 namespace {
 
+// For each task.
 constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength * kMaxTensorSideLength +
                                         size_t{4} * kMaxPreviewSideLength * kMaxPreviewSideLength;
-
-// The default of 208 kB would switch between the two processes over 100 times for one radiograph.
-constexpr int kSendBufferByteCount = 4 << 20;
 
 // Returns false if no time remains. A call that outlasts its poll timeout was suspended, and counts as that timeout.
 bool wait_for_socket(pollfd descriptor, Duration* remaining_time) {
@@ -79,6 +78,11 @@ bool receive_bytes(int socket, void* data, size_t byte_count, Duration* remainin
   });
 }
 
+void enlarge_send_buffer(int socket) {
+  constexpr int kSendBufferByteCount = 4 << 20;
+  setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kSendBufferByteCount, sizeof(kSendBufferByteCount));
+}
+
 Status DecoderProcess::start_process_if_stopped() {
   // An idle process is readable only if it has died, which is not the next file's fault.
   if (pollfd descriptor = {socket_, POLLIN}; process_id_ != 0 && poll(&descriptor, 1, 0) == 0) {
@@ -95,7 +99,7 @@ Result<std::string> DecoderProcess::send_request(const DecoderRequest& request, 
   if (!send_bytes(socket_, &request, sizeof(request), &remaining_time) ||
       !send_bytes(socket_, file_contents.data(), file_contents.size(), &remaining_time) ||
       !receive_bytes(socket_, &response, sizeof(response), &remaining_time) ||
-      response.payload_byte_count > kMaxPayloadByteCount) {
+      response.payload_byte_count > kMaxPayloadByteCount * std::max<size_t>(request.pixel_task_count, 1)) {
     return describe_failure(errno == ETIMEDOUT);
   }
   std::string payload(response.payload_byte_count, '\0');
@@ -117,7 +121,7 @@ Status DecoderProcess::start_process() {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_start_error(errno);
   }
-  setsockopt(sockets[0], SOL_SOCKET, SO_SNDBUF, &kSendBufferByteCount, sizeof(kSendBufferByteCount));
+  std::ranges::for_each(sockets, enlarge_send_buffer);
   std::vector<char*> arguments;
   arguments.reserve(options_.command.size() + 1);
   for (const std::string& argument : options_.command) {
