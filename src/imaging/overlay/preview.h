@@ -24,8 +24,13 @@ Image resize_long_side(const Image& image, uint32_t length);
 
 enum class PreviewCoding : uint8_t {
   kRaw,
-  kJpegLs,  // Changes each sample by at most 2 levels.
+  // These two change each sample by at most 2 levels.
+  kResiduals,
+  kJpegLs,  // In the spools of releases up to 0.2.1.
 };
+
+// kResiduals or kJpegLs, for a preview that has one of them.
+PreviewCoding find_stored_coding(std::string_view encoded);
 
 std::string encode_preview(const Preview& preview, PreviewCoding coding);
 Result<Preview> decode_preview(std::string_view encoded, PreviewCoding coding);
