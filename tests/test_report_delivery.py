@@ -14,6 +14,7 @@ from mock_pacs import (
     create_scan,
     start_reporting_gateway,
 )
+from test_gateway_corrections import reject_associations
 
 BACKLOG_COUNT = 100
 
@@ -31,6 +32,13 @@ def block_reports(pacs, patient_id):
         return SUCCESS
 
     pacs.select_status = select_status
+
+
+def queue_reports(gateway, scans, *arguments):
+    """Their evaluation thus takes no part of the 10 s for which the gateway awaits the PACS's first response."""
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(scans, *arguments)
+        wait_until(lambda: len(list_reports(gateway)) == len(scans), 120)
 
 
 def list_reports(gateway, query=""):
@@ -55,8 +63,8 @@ def test_unanswered_reports_delay_no_other(gateway, ae_title, scan_count):
 
 def test_unanswered_live_reports_leave_an_association_for_an_urgent_one(gateway):
     block_reports(gateway.pacs, "UNANSWERED")
-    gateway.store_scans([create_scan(seed, PatientID="UNANSWERED") for seed in range(30)])
-    wait_until(lambda: len(gateway.pacs.offered_reports) >= 14)
+    queue_reports(gateway, [create_scan(seed, PatientID="UNANSWERED") for seed in range(30)])
+    wait_until(lambda: len(gateway.pacs.offered_reports) >= 14, 60)
     gateway.store_scans([scan := create_scan()], priority=HIGH_PRIORITY)
     gateway.pacs.wait_for_report(scan)
     assert len(gateway.pacs.offered_reports) == 15
@@ -66,8 +74,8 @@ def test_slow_pacs_with_one_association_gets_each_report_once_and_live_ones_firs
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, pacs_association_count=1) as gateway:
         pacs = gateway.pacs
         pacs.select_status = lambda _: pacs.is_released.wait(300) and (time.sleep(0.05) or SUCCESS)
-        gateway.store_scans([create_scan(seed) for seed in range(20)], BACKFILL_TITLE)
-        wait_until(lambda: pacs.offered_reports)
+        queue_reports(gateway, [create_scan(seed) for seed in range(20)], BACKFILL_TITLE)
+        wait_until(lambda: pacs.offered_reports, 60)
         gateway.store_scans([scan := create_scan()])
         gateway.wait_for_outcomes()
         pacs.is_released.set()

@@ -20,7 +20,7 @@ from conftest import wait_until
 from gateway_client import Gateway, compute_references, select_result, send_http_request
 from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
-from harness.postgres import query_database, start_postgres
+from harness.postgres import LONG_CONNECT_TIMEOUT, query_database, start_postgres
 from harness.programs import Program
 from mock_pacs import OUT_OF_RESOURCES, MockPacs, ReportingGateway, create_scan
 from pydicom import uid
@@ -51,14 +51,16 @@ class Hospital:
 
 
 @pytest.fixture
-def hospital(run_twinfer, start_cluster, tmp_path):
+def hospital(run_twinfer, start_cluster, tmp_path, request):
+    """An indirect parameter replaces the query of the database URL."""
     model = compile_linear_model(run_twinfer, tmp_path, "chest")
     references = compute_references(run_twinfer, model, sorted(write_scans(tmp_path / "scans", 16).iterdir()))
     pacs = MockPacs(64)
     with contextlib.ExitStack() as stack:
         stack.callback(pacs.server.shutdown)
         stack.callback(pacs.is_released.set)
-        primary = stack.enter_context(start_postgres(has_standby=True))
+        primary = stack.enter_context(start_postgres(has_standby=True, syncs_files=False))
+        primary.url_query = getattr(request, "param", LONG_CONNECT_TIMEOUT)
         url = primary.create_database()
         settings = [f"database_url={url}", "dicom.reports.ae_title=PACS"]
         settings.append(f"dicom.reports.address=127.0.0.1:{pacs.server.server_address[1]}")
@@ -225,7 +227,12 @@ def test_gateway_that_is_paused_inside_a_transaction_blocks_the_other_only_brief
             os.kill(pid, signal.SIGCONT)
 
 
-@pytest.mark.parametrize("primary_failure", ["crash", "silence", "none"])
+@pytest.mark.parametrize(
+    ("primary_failure", "hospital"),
+    [("crash", LONG_CONNECT_TIMEOUT), ("silence", ""), ("none", LONG_CONNECT_TIMEOUT)],
+    indirect=["hospital"],
+    ids=["crash", "silence", "none"],
+)
 def test_promotion_of_the_standby_loses_and_changes_nothing(hospital, primary_failure):
     """With "none", the former primary stays reachable and is the URL's first host."""
     with run_load(hospital) as load:

@@ -20,6 +20,8 @@ from harness.programs import REPOSITORY, run_process
 # scripts/test unpacks the server here.
 PACKAGE_DIRECTORY = REPOSITORY / "build/services/postgresql-15"
 BINARY_DIRECTORY = Path("usr/lib/postgresql/15/bin")
+# A gateway's start fails after its default of 2 s, which only a silent server needs.
+LONG_CONNECT_TIMEOUT = "?connect_timeout=30"
 # PostgreSQL refuses to run as root.
 ACCOUNT = pwd.getpwnam("nobody") if os.geteuid() == 0 else None
 RUN_OPTIONS: dict[str, Any] = {"cwd": "/"}
@@ -101,8 +103,8 @@ class Postgres:
 
 
 @contextlib.contextmanager
-def start_postgres(has_standby: bool = False) -> Iterator[Postgres]:
-    """Yields the primary, with the attribute `standby`."""
+def start_postgres(has_standby: bool = False, syncs_files: bool = True) -> Iterator[Postgres]:
+    """Yields the primary, with the attribute `standby`. Only a benchmark or a power loss shows `syncs_files`."""
     with contextlib.ExitStack() as stack:
         # The server's account may be unable to enter the repository and pytest's directories.
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="twinfer-postgres-")))
@@ -117,6 +119,8 @@ def start_postgres(has_standby: bool = False) -> Iterator[Postgres]:
         stack.callback(standby.stop_server)
         primary.standby = standby if has_standby else None
         primary.run_program("initdb", "--username=postgres", "--auth=trust", "--locale=C", "--no-sync")
+        with (primary.data_directory / "postgresql.auto.conf").open("a") as settings:
+            settings.write(f"fsync = {syncs_files}\n")
         if has_standby:
             subprocess.run(["cp", "-a", primary.data_directory, standby.data_directory], check=True)
             (standby.data_directory / "standby.signal").touch()
