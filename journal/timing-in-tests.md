@@ -7,16 +7,45 @@ Two CI runs in a row each failed in one of about 3,300 tests, at a commit that h
 
 ## Method
 
-1. A reading of the tests for short configured timeouts, sleeps before assertions, reads of asynchronous state, and bounds on wall time.
-2. The suite with 16 to 20 workers on 8 cores (Intel family 6), beside compilers.
-3. The same, while a supervisor stopped the whole process tree for 1.5 to 2.5 s, every 6 to 25 s. This exposes each margin below 2 s.
+A reading of the tests listed short configured timeouts, sleeps before assertions, reads of asynchronous state, and bounds on wall time.
+
+Then the tests that need no idle cores ran with 16 to 26 workers on 8 cores (Intel family 6), beside compilers, at a load average of 50 to 145 on
+32 cores. A supervisor stopped the whole process tree with SIGSTOP at random times, which exposes small margins much sooner than load does.
+Each `wait_until` that used over a quarter of its timeout was logged.
+
+| Run | Stops | Passed | Failed | Causes |
+|---|---|---|---|---|
+| Before any fix, ended early | 1.5 to 2.5 s | 1,198 | 24 | 21 refusals of delayed messages or their sequels in a shared gateway, and 3 others |
+| After the first fixes | 1.5 to 2.5 s | 3,194 | 5 | PostgreSQL's timeouts (3), the metrics port, a delayed resend |
+| Only the files with clusters | 0.5 to 1.4 s | 2,452 | 5 | A mistake in a fix (3), a second C-FIND response, an interrupted TLS read |
+| The same | 0.8 to 1.7 s | 2,448 | 3 | PostgreSQL's timeouts (2), the response timeout of a report |
+
+The C++ tests outside the simulator passed every run with such stops.
 
 ## Classes
 
-| Class | Fix |
-|---|---|
-| A gateway that has stalled for 2 s refuses a delayed message, and the test's sender did not repeat it | `harness/resending.py` repeats exactly those refusals, as the manual requires of a sender |
-| A step had to succeed under a short configured timeout | The timeout applies only to the step that tests it |
-| An attempt's query passed, the test corrected the image and let the mock PACS accept reports, and that attempt was stored | An attempt keeps the mock's behaviour from its query |
-| A sleep stood for a condition | The test waits for the condition: the stored record, or the stop of every thread |
-| The metrics port closed a connection without a request after 1 s | The product waits 5 s |
+| Class | Found by | Fix |
+|---|---|---|
+| A gateway that has stalled for 2 s refuses a delayed message, and the test's sender did not repeat it | Stops | `harness/resending.py` repeats exactly those refusals, as the manual requires of a sender |
+| A step had to succeed under a short configured timeout (6 tests) | Reading | The timeout applies only to the step that tests it |
+| A backlog's evaluation had to fit into the 10 s response timeout of its first report (2 tests) | Stops | The PACS rejects associations until the backlog is evaluated |
+| An attempt's query passed, the test corrected the image and accepted reports, and that attempt was stored | Load | An attempt keeps the mock PACS's behaviour from its query. The HL7 test waits for a failed attempt |
+| A sleep stood for a condition, or a periodic metric was read once (5 tests, and each SIGSTOP) | Reading | The test waits for the stored record, the metric, or the stop of every thread |
+| An activation had to end within a load of a fixed length, or a poll had to see a running scan (3 tests) | Reading | The load lasts until the condition holds |
+| A gateway's start fails if a connection to PostgreSQL takes 1 to 2 s, since libpq counts whole seconds | Stops | The tests' URLs have `connect_timeout=30`, except with a silent primary |
+| The C++ suites abort if PostgreSQL ends a transaction that has idled for 2 s. One ran for 250 s | Stops | With `fsync` off it is exposed for a fraction of that. No test cuts the power |
+| pynetdicom sends a further response after a warning, which fails the next query | Stops | The test waits for its cause, and for the association's end |
+| The metrics port closed a connection without a request after 1 s | Stops | The product waits 5 s |
+
+## Wrong guesses and lost options
+
+- The slow restart looked like a stalled disk, and a tmpfs like its cure. But a probe's `fsync` never took over 0.4 s in 80 minutes of these runs, while a
+  gateway's start took 0.7 s at the median. The cause is a lack of CPU time, so the tests stay on a real disk.
+- A setting for the age of a delayed message would cover every sender, but would let an operator switch off a safety rule.
+- The first version of the SIGTERM test's fix held its scans by cutting the pair's link. A gateway with a shared spool then rightly returns them and exits.
+
+## What remains
+
+A stop of 2 s or more still fails some tests, since the product then rightly refuses: PostgreSQL ends an idle transaction, and an equal resend
+releases no hold. One of 31 runs of `test_scans_behind_running_scans_are_submitted_again` failed with stops of up to 2.5 s, for an unknown cause.
+Two failures come from SIGSTOP itself: the gateway kills a stopped decoder, and a blocking TLS read with a timeout returns `EINTR`.

@@ -173,6 +173,8 @@ def test_patient_text_stays_text(gateway, receiver):
 def test_message_has_the_name_that_the_pacs_has_now(gateway, stopped_receiver):
     scan = create_scan(PatientName="Unknown^Trauma")
     gateway.store_scans([scan])
+    # An attempt on a connection of an earlier test queries the PACS before it finds that connection closed.
+    wait_until(lambda: "refused" in get_states(gateway, scan)["hl7"]["cause"], 120)
     gateway.pacs.index.move_study(scan.StudyInstanceUID, PatientName="Doe^Jane")
     with stopped_receiver.run_server():
         assert stopped_receiver.wait_for_message(scan)["PID.F5"] == "Doe"
