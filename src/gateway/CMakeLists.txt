@@ -9,7 +9,7 @@ target_link_libraries(twinfer_gateway PRIVATE absl::time simdjson::simdjson ZLIB
 target_compile_definitions(twinfer_gateway PRIVATE TWINFER_VERSION="${PROJECT_VERSION}")
 
 # The status page and the OpenAPI file are compiled into the program.
-foreach(asset page/page.html page/page.css page/page.js page/icon.svg openapi.json)
+foreach(asset page/page.html page/page.css page/page.js page/statistics.js page/icon.svg openapi.json)
   cmake_path(GET asset FILENAME file_name)
   string(MAKE_C_IDENTIFIER ${file_name} variable)
   file(READ http/${asset} ${variable})

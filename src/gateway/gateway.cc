@@ -93,6 +93,9 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
 
 Gateway::~Gateway() {
   service_.cancel_waits();
+  if (const Status status = spool_->store_statistics(); !status.is_ok()) {
+    spdlog::warn("cannot store the last statistics: {}", status.get_error().message);
+  }
   if (const Status status = spool_->get_database().erase_deleted_rows(); !status.is_ok()) {
     spdlog::error("cannot erase the spool's deleted rows: {}", status.get_error().message);
   }
@@ -124,6 +127,7 @@ Status Gateway::start_interfaces(prometheus::Registry& metrics) {
   add_recheck_routes(http_server_, context);
   add_canary_routes(http_server_, context);
   add_status_routes(http_server_, context);
+  add_statistics_routes(http_server_, context);
   add_stow_routes(http_server_, dicom_intake_);
   TWINFER_RETURN_IF_ERROR(start_dicom_threads(metrics));
   return http_server_.start_listening();
@@ -198,7 +202,12 @@ void Gateway::run_periodic_checks() {
 
 void Gateway::maintain_spool_periodically() {
   run_in_background(
-      disk_executor_, 0, loop_, [spool = spool_] { return spool->run_maintenance(); },
+      disk_executor_, 0, loop_,
+      [spool = spool_] {
+        Result<SpoolUsage> usage = spool->run_maintenance();
+        std::ignore = usage.is_ok() ? spool->store_statistics() : Status();  // A failure shows in the health.
+        return usage;
+      },
       lifetime_.bind_callback([this](const Result<SpoolUsage>& usage) {
         spool_usage_ = usage.is_ok() ? *usage : spool_usage_;
         loop_.post_after(kMaintenanceInterval, lifetime_.bind_callback([this] { maintain_spool_periodically(); }));

@@ -408,14 +408,20 @@ Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t>
   return prediction;
 }
 
+std::vector<bool> list_probability_flags(const Manifest& manifest) {
+  std::vector<bool> flags;
+  for (size_t index = 0; flags.size() < manifest.labels.size(); ++index) {
+    flags.insert(flags.end(), get_output_shape(manifest, index).get_element_count(),
+                 manifest.outputs[index].activation != OutputActivation::kNone);
+  }
+  return flags;
+}
+
 std::vector<size_t> rank_labels(const Manifest& manifest, const Prediction& prediction) {
   std::vector<std::tuple<bool, bool, double>> keys;
-  for (size_t index = 0; keys.size() < manifest.labels.size(); ++index) {
-    const bool has_probabilities = manifest.outputs[index].activation != OutputActivation::kNone;
-    for (size_t count = get_output_shape(manifest, index).get_element_count(); count > 0; --count) {
-      keys.emplace_back(prediction.findings[keys.size()].value_or(false), has_probabilities,
-                        prediction.scores[keys.size()]);
-    }
+  for (const bool has_probabilities : list_probability_flags(manifest)) {
+    keys.emplace_back(prediction.findings[keys.size()].value_or(false), has_probabilities,
+                      prediction.scores[keys.size()]);
   }
   std::vector<size_t> indices(keys.size());
   std::iota(indices.begin(), indices.end(), 0);

@@ -168,6 +168,9 @@ void convert_to_scores(const OutputDescription& output, std::span<double> values
 // only its first element per label, which gives no heat maps or masks.
 Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t> outputs);
 
+// By label: whether its score is a probability.
+std::vector<bool> list_probability_flags(const Manifest& manifest);
+
 // The indices of the labels in the order for a reader: positive findings, then probabilities, each by falling score,
 // and then other values, such as an age.
 std::vector<size_t> rank_labels(const Manifest& manifest, const Prediction& prediction);

@@ -1,6 +1,5 @@
 #include "cli/study/study_file.h"
 
-#include <absl/strings/str_replace.h>
 #include <csv.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -8,27 +7,17 @@
 #include <unistd.h>
 
 #include "base/file.h"
-#include "cli/field_output.h"
 #include "model/digest.h"
 
 namespace twinfer::cli {
 namespace {
 
-// Without it, Excel reads the file in the system's code page.
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+using gateway::format_csv_line;
+using gateway::kByteOrderMark;
+
 constexpr const char* kChecksumColumn = "row_checksum";
 constexpr size_t kChecksumBytes = 6;
 constexpr size_t kMaxFileBytes = size_t{1} << 30;
-
-// RFC 4180.
-std::string format_line(std::vector<std::string> values) {
-  for (std::string& value : values) {
-    if (value.find_first_of("\",; ") != std::string::npos) {
-      value = '"' + absl::StrReplaceAll(value, {{"\"", "\"\""}}) + '"';
-    }
-  }
-  return fmt::format("{}\r\n", fmt::join(values, ","));
-}
 
 std::vector<std::string> split_line(std::string_view line) {
   const auto add_value = [](void* data, size_t size, void* values) {
@@ -47,7 +36,7 @@ std::vector<std::string> split_line(std::string_view line) {
 
 // Starts with a letter, so that a spreadsheet never reads it as a number.
 std::string compute_checksum(const std::vector<std::string>& values) {
-  const model::Digest digest = model::compute_digest({model::view_as_bytes(format_line(values))});
+  const model::Digest digest = model::compute_digest({model::view_as_bytes(format_csv_line(values))});
   return fmt::format("c{:02x}", fmt::join(std::span(digest).first(kChecksumBytes), ""));
 }
 
@@ -66,20 +55,6 @@ Error make_write_error(const std::filesystem::path& path) {
 }
 
 }  // namespace
-
-std::string format_text_cell(std::string_view text) {
-  std::string cell;
-  bool may_start_cell =
-      true;  // In many locales, a spreadsheet splits the line at semicolons, and ignores these quotes.
-  for (const char character : escape_text(text, /*escapes_controls=*/true)) {
-    if (may_start_cell && std::string_view("=+-@'").find(character) != std::string_view::npos) {
-      cell += '\'';
-    }
-    cell += character;
-    may_start_cell = character == ';' || (may_start_cell && (character == ' ' || character == '"'));
-  }
-  return cell;
-}
 
 Result<StudyFile> StudyFile::open_file(const std::filesystem::path& path) {
   StudyFile study;
@@ -160,7 +135,7 @@ Error StudyFile::make_change_error(std::string_view problem) const {
 
 Status StudyFile::start_appending(std::vector<std::string> columns) {
   columns.emplace_back(kChecksumColumn);
-  const std::string header = std::string(kByteOrderMark) + format_line(columns);
+  const std::string header = std::string(kByteOrderMark) + format_csv_line(columns);
   const bool is_new = columns_.empty();
   if (is_new ? !header.starts_with(incomplete_header_) : columns != columns_) {
     return make_change_error("its header differs from this model version's");
@@ -180,14 +155,14 @@ std::string StudyFile::format_row(StudyRow row) const {
   std::transform(columns_.begin(), columns_.end() - 1, std::back_inserter(values),
                  [&](const std::string& column) { return row[column]; });
   values.push_back(compute_checksum(values));
-  return format_line(values);
+  return format_csv_line(values);
 }
 
 Status StudyFile::append_row(StudyRow row) { return append_text(format_row(std::move(row))); }
 
 Status StudyFile::replace_rows(std::vector<StudyRow> rows) {
   rows_ = std::move(rows);
-  std::string contents = std::string(kByteOrderMark) + format_line(columns_);
+  std::string contents = std::string(kByteOrderMark) + format_csv_line(columns_);
   for (const StudyRow& row : rows_) {
     contents += format_row(row);
   }

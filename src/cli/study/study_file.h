@@ -10,13 +10,13 @@
 #include <vector>
 
 #include "base/result.h"
+#include "gateway/core/csv_text.h"
 
 namespace twinfer::cli {
 
 using StudyRow = std::map<std::string, std::string>;  // By column. An absent value is empty.
 
-// One line of UTF-8 that no spreadsheet evaluates as a formula.
-std::string format_text_cell(std::string_view text);
+using gateway::format_text_cell;
 
 // Not thread-safe.
 class StudyFile {

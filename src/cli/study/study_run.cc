@@ -4,93 +4,13 @@
 #include <thread>
 
 #include "base/file.h"
-#include "base/ids.h"
-#include "cli/field_output.h"
-#include "cli/progress_bar.h"
-#include "cli/study/study_file.h"
-#include "gateway/core/image_identifiers.h"
-#include "imaging/decoder_pool.h"
 #include "imaging/eligibility.h"
 #include "imaging/scan_list.h"
-#include "model/version.h"
 
 namespace twinfer::cli {
 namespace {
 
-using namespace std::chrono_literals;
 using imaging::DicomAttributes;
-using Json = nlohmann::ordered_json;
-
-constexpr Duration kStudyResponseTimeout = 120s;
-constexpr Duration kMinStudyResponseTimeout = 30s;
-constexpr Duration kStudyRetryDelay = 500ms;
-constexpr int kPollSeconds = 10;
-constexpr size_t kDecoderProcessCount = 2;
-
-constexpr std::pair<const char*, std::string DicomAttributes::*> kAttributeColumns[] = {
-    {"patient_id", &DicomAttributes::patient_id},
-    {"issuer_of_patient_id", &DicomAttributes::issuer_of_patient_id},
-    {"patient_name", &DicomAttributes::patient_name},
-    {"patient_birth_date", &DicomAttributes::patient_birth_date},
-    {"patient_sex", &DicomAttributes::patient_sex},
-    {"accession_number", &DicomAttributes::accession_number},
-    {"study_date", &DicomAttributes::study_date},
-    {"study_instance_uid", &DicomAttributes::study_instance_uid},
-    {"series_instance_uid", &DicomAttributes::series_instance_uid},
-    {"sop_instance_uid", &DicomAttributes::sop_instance_uid}};
-
-std::string format_column(std::string_view prefix, const std::string& label) {
-  return format_text_cell(fmt::format("{}_{}", prefix, label));
-}
-
-std::vector<std::string> list_columns(const Json& metadata) {
-  std::vector<std::string> columns = {"scan", "status"};
-  for (const auto& [name, member] : kAttributeColumns) {
-    columns.emplace_back(name);
-  }
-  for (const Json& label : metadata.at("labels")) {
-    columns.push_back(format_column("score", label));
-  }
-  for (const Json thresholds = metadata.value("thresholds", Json::object()); const auto& entry : thresholds.items()) {
-    columns.push_back(format_column("finding", entry.key()));
-  }
-  columns.insert(columns.end(), {"error", "model", "model_version", "request_id", "file_sha256"});
-  return columns;
-}
-
-void add_result(const Json& request, StudyRow& row) {
-  row["status"] = "succeeded";
-  row["request_id"] = request.at("request_id");
-  // The notices use an existing column, so that earlier files can be resumed.
-  if (const Json is_out_of_range = request.value("is_out_of_range", Json()); is_out_of_range.is_null()) {
-    row["error"] = format_text_cell("range_unchecked: " + request.value("notice", ""));
-  } else if (is_out_of_range == true) {
-    row["error"] = format_text_cell("is_out_of_range: " + request.value("notice", ""));
-    return;
-  }
-  for (const auto& score : request.at("scores").items()) {
-    row[format_column("score", score.key())] = score.value().dump();
-  }
-  for (const Json findings = request.value("findings", Json::object()); const auto& finding : findings.items()) {
-    row[format_column("finding", finding.key())] = finding.value().get<bool>() ? "1" : "0";
-  }
-}
-
-void add_exclusion(const Error& cause, StudyRow& row) {
-  row["status"] = "excluded";
-  row["error"] = format_text_cell(cause.message);
-}
-
-// Empty for a file that is too large to read.
-Result<std::string> format_file_digest(const Result<std::string>& contents) {
-  if (contents.is_ok()) {
-    return fmt::format("{:02x}", fmt::join(model::compute_digest({model::view_as_bytes(*contents)}), ""));
-  }
-  if (contents.get_error().code != ErrorCode::kInvalidArgument) {
-    return contents.get_error();
-  }
-  return std::string();
-}
 
 // `name` is a value of the column "scan".
 std::filesystem::path normalize_scan_name(const std::string& name) {
@@ -103,11 +23,6 @@ std::filesystem::path resolve_scan_name(const std::string& name) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
   return error ? std::filesystem::path(name) : path;
-}
-
-bool has_equal_attributes(const StudyRow& left, const StudyRow& right) {
-  return std::ranges::all_of(kAttributeColumns,
-                             [&](const auto& column) { return left.at(column.first) == right.at(column.first); });
 }
 
 // Identifies a DICOM file after a move of its directory.
@@ -233,37 +148,15 @@ Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, 
   return removed_count > 0 ? file.replace_rows(std::move(rows)) : Status();
 }
 
-// The path of the model's metadata.
-Result<std::string> select_version(const StudyOptions& options, const std::vector<StudyRow>& rows) {
-  TWINFER_RETURN_IF_ERROR(model::validate_model_name(options.model_name));
-  std::string version;
-  if (options.version) {
-    const Result<ModelVersionId> id = ModelVersionId::parse_hex(*options.version);
-    if (!id.is_ok()) {
-      return add_context(id.get_error(), "--version");
-    }
-    version = id->to_hex();
-  }
-  for (StudyRow row : rows) {
-    version = version.empty() ? row["model_version"] : version;
-    if (row["model"] != format_text_cell(options.model_name) || row["model_version"] != version) {
-      return make_error(ErrorCode::kFailedPrecondition, "{} belongs to version {} of model {}; name another --output",
-                        options.output_path.string(), row["model_version"], row["model"]);
-    }
-  }
-  return fmt::format("/v2/models/{}{}{}", options.model_name, version.empty() ? "" : "/versions/", version);
-}
-
 class StudyRun {
  public:
-  StudyRun(const StudyOptions& options, const GatewayClient& gateway, StudyFile& file, std::string version,
-           const std::set<std::filesystem::path>& scans)
-      : options_(options), gateway_(gateway), file_(file), version_(std::move(version)), scans_(scans) {
+  StudyRun(const StudyOptions& options, StudyScorer& scorer, const std::set<std::filesystem::path>& scans)
+      : options_(options), scorer_(scorer), scans_(scans) {
     std::set<std::string> names;
     for (const std::filesystem::path& scan : scans) {
       names.insert(format_text_cell(scan.string()));
     }
-    for (const StudyRow& row : file.get_rows()) {
+    for (const StudyRow& row : scorer.get_file().get_rows()) {
       unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
       const std::filesystem::path path = resolve_scan_name(row.at("scan"));
       digests_by_name_.emplace(normalize_scan_name(row.at("scan")), row.at("file_sha256"));
@@ -285,71 +178,33 @@ class StudyRun {
       std::vector<std::jthread> threads(std::min(options_.concurrency, scans_.size()));
       std::ranges::generate(threads, [this] { return std::jthread([this] { run_worker(); }); });
     }
-    progress_.erase_line();
-    fmt::print("{} scans with version {} of {}: {} already in {}, {} succeeded, {} excluded\n", scans_.size(), version_,
-               options_.model_name, counts_[""], options_.output_path.string(), counts_["succeeded"],
-               counts_["excluded"]);
-    if (const size_t missing_count = scans_.size() - row_count_; missing_count > 0) {
-      return make_error(ErrorCode::kUnavailable, "{}{} scans have no row; run the command again to resume",
-                        fatal_status_.is_ok() ? "" : fatal_status_.get_error().message + "; ", missing_count);
-    }
-    return {};
+    return scorer_.print_summary(scans_.size());
   }
 
  private:
   void run_worker() {
-    for (std::unique_lock lock(mutex_); next_scan_ != scans_.end() && fatal_status_.is_ok();) {
+    for (std::unique_lock lock(mutex_); next_scan_ != scans_.end() && scorer_.is_running(); lock.lock()) {
       const std::filesystem::path& scan = *next_scan_++;
       lock.unlock();
-      Result<StudyRow> row = create_row(scan);
-      lock.lock();
-      if (!fatal_status_.is_ok()) {
-        return;
-      }
-      if (!row.is_ok()) {
-        ++error_count_;
-        progress_.erase_line();
-        const std::string line = escape_text(scan.string() + ": " + row.get_error().message, /*escapes_controls=*/true);
-        std::fprintf(stderr, "%s\n", line.c_str());
-      } else if (fatal_status_ = row->empty() ? Status() : file_.append_row(*row); fatal_status_.is_ok()) {
-        ++row_count_;
-        ++counts_[(*row)["status"]];
-      }
-      progress_.show_progress(row_count_ + error_count_, error_count_);
+      scorer_.record_row(scan.string(), create_row(scan));
+      scorer_.show_progress();
     }
   }
 
   // Empty if the file already has the row.
   Result<StudyRow> create_row(const std::filesystem::path& scan) {
-    StudyRow row = {{"scan", format_text_cell(scan.string())},
-                    {"model", format_text_cell(options_.model_name)},
-                    {"model_version", version_}};
     Result<std::string> contents = read_file(scan, imaging::kMaxFileByteCount);
-    TWINFER_ASSIGN_OR_RETURN(row["file_sha256"], format_file_digest(contents));
+    TWINFER_ASSIGN_OR_RETURN(StudyRow row, scorer_.start_row(scan.string(), contents));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], normalize_scan_name(row["scan"])));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], resolve_scan_name(row["scan"])));
     if (match_existing_row(row["file_sha256"], row["scan"])) {
       return StudyRow();
     }
-    // The gateway names the cause of an unreadable file.
-    const Status attribute_status = contents.is_ok() ? add_attributes(*contents, row) : Status();
-    if (!attribute_status.is_ok() && attribute_status.get_error().code != ErrorCode::kInvalidArgument) {
-      return attribute_status.get_error();
-    }
+    const Status attribute_status = scorer_.add_attributes(contents, row);
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_path(row)));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_name(row)));
     TWINFER_RETURN_IF_ERROR(check_earlier_instance(row));
-    Result<Json> request =
-        contents.is_ok() ? submit_scan(*std::move(contents), row["file_sha256"]) : contents.get_error();
-    if (!request.is_ok() && request.get_error().code == ErrorCode::kInvalidArgument) {
-      add_exclusion(request.get_error(), row);
-      return row;
-    }
-    TWINFER_RETURN_IF_ERROR(request);
-    TWINFER_RETURN_IF_ERROR(attribute_status);  // No row has scores without their patient.
-    TWINFER_ASSIGN_OR_RETURN(const Json result, wait_for_result(*std::move(request)));
-    add_result(result, row);
-    return row;
+    return scorer_.score_scan(std::move(contents), attribute_status, std::move(row));
   }
 
   Status check_earlier_rows(const std::string& digest, const std::string& name) const {
@@ -405,100 +260,33 @@ class StudyRun {
     return !unmatched_rows_.extract({digest, name}).empty() || !unmatched_rows_.extract({digest, ""}).empty();
   }
 
-  Status add_attributes(std::string_view contents, StudyRow& row) {
-    if (!imaging::is_dicom(contents)) {
-      return {};
-    }
-    TWINFER_ASSIGN_OR_RETURN(const DicomAttributes attributes, decoders_.read_dicom_attributes(contents));
-    const DicomAttributes text = gateway::convert_attributes_to_utf8(attributes);
-    for (const auto& [name, member] : kAttributeColumns) {
-      row[name] = format_text_cell(text.*member);
-    }
-    return {};
-  }
-
-  Result<Json> submit_scan(std::string contents, const std::string& digest) {
-    return send_with_retries(
-        fmt::format("/v1/models/{}/requests?priority=backfill&version={}", options_.model_name, version_),
-        {{{"Idempotency-Key", fmt::format("study:{}:{}", version_, digest)}}, std::move(contents)},
-        ErrorCode::kInvalidArgument);
-  }
-
-  Result<Json> wait_for_result(Json request) {
-    const std::string target = fmt::format("/v1/requests/{}?wait_s={}", request.value("request_id", ""), kPollSeconds);
-    while (request["status"] == "pending") {
-      TWINFER_ASSIGN_OR_RETURN(request, send_with_retries(target, {.is_post = false}, ErrorCode::kNotFound));
-    }
-    if (request["status"] != "succeeded") {
-      return Error{ErrorCode::kUnavailable, request.value("error", "")};
-    }
-    return request;
-  }
-
-  // Any error but `scan_error_code` concerns every scan, and ends the run.
-  Result<Json> send_with_retries(const std::string& target, const transport::HttpUpload& upload,
-                                 ErrorCode scan_error_code) {
-    const Duration timeout =
-        std::clamp(from_seconds(options_.outage_timeout_s), kMinStudyResponseTimeout, kStudyResponseTimeout);
-    for (;; std::this_thread::sleep_for(kStudyRetryDelay)) {
-      const TimePoint start_time = std::chrono::steady_clock::now();
-      Result<Json> response = gateway_.send_request(target, "request_id", timeout, upload);
-      const std::lock_guard lock(mutex_);
-      TWINFER_RETURN_IF_ERROR(fatal_status_);
-      const TimePoint now = std::chrono::steady_clock::now();
-      if (response.is_ok() || response.get_error().code == scan_error_code) {
-        outage_start_time_ = TimePoint::max();
-        return response;
-      }
-      // A gateway that does not answer has been unavailable for the whole timeout.
-      outage_start_time_ = std::min(outage_start_time_, now - start_time >= timeout ? now - timeout : now);
-      if (response.get_error().code != ErrorCode::kUnavailable ||
-          now >= outage_start_time_ + from_seconds(options_.outage_timeout_s)) {
-        fatal_status_ = response.get_error();
-        return response;
-      }
-    }
-  }
-
   const StudyOptions& options_;
-  const GatewayClient& gateway_;
-  StudyFile& file_;
-  const std::string version_;
+  StudyScorer& scorer_;
   const std::set<std::filesystem::path>& scans_;
   // Of the rows that the file had at the start: by resolve_scan_name(), and by format_instance_name() if that is gone.
   std::multimap<std::string, std::string> digests_by_name_;
   std::map<std::string, std::vector<const StudyRow*>> scored_rows_by_uid_;
   std::once_flag listed_digests_flag_;
   std::set<std::string> listed_digests_;
-  imaging::DecoderPool decoders_{{.process_count = kDecoderProcessCount}};
 
-  std::mutex mutex_;  // Also guards `file_`.
+  std::mutex mutex_;
   std::set<std::filesystem::path>::const_iterator next_scan_ = scans_.begin();
   std::multiset<std::pair<std::string, std::string>> unmatched_rows_;  // The digest, and the path if it is listed.
-  TimePoint outage_start_time_ = TimePoint::max();
-  Status fatal_status_;
-  std::map<std::string, size_t> counts_;  // By status, which is empty for an existing row.
-  size_t row_count_ = 0;
-  size_t error_count_ = 0;
-  ProgressBar progress_{scans_.size()};
 };
 
 }  // namespace
 
 Status run_study(const StudyOptions& options) {
-  TWINFER_ASSIGN_OR_RETURN(const GatewayClient gateway, GatewayClient::create(options.gateway));
   TWINFER_ASSIGN_OR_RETURN(const auto paths, imaging::list_scans(options.paths));
   std::set scans(paths.begin(), paths.end());
-  TWINFER_ASSIGN_OR_RETURN(StudyFile file, StudyFile::open_file(options.output_path));
+  TWINFER_ASSIGN_OR_RETURN(const auto scorer, StudyScorer::start_study(options));
   std::erase_if(scans, [&](const std::filesystem::path& scan) {
     std::error_code ignored;
     return std::filesystem::equivalent(scan, options.output_path, ignored);
   });
-  TWINFER_ASSIGN_OR_RETURN(const std::string target, select_version(options, file.get_rows()));
-  TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kStudyResponseTimeout));
-  TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata)));
-  TWINFER_RETURN_IF_ERROR(remove_outdated_exclusions(scans, file));
-  return StudyRun(options, gateway, file, metadata.at("versions").at(0), scans).evaluate_scans();
+  TWINFER_RETURN_IF_ERROR(remove_outdated_exclusions(scans, scorer->get_file()));
+  scorer->start_progress(scans.size());
+  return StudyRun(options, *scorer, scans).evaluate_scans();
 }
 
 }  // namespace twinfer::cli

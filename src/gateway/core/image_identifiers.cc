@@ -1,6 +1,7 @@
 #include "gateway/core/image_identifiers.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/time.h>
 
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/character_set.h"
@@ -17,6 +18,19 @@ std::string compute_attribute_tag(std::string value) {
   absl::AsciiStrToUpper(&value);
   const model::Digest digest = model::compute_digest({model::view_as_bytes(value)});
   return value.empty() ? "" : std::string(model::view_as_text(digest).substr(0, 2));
+}
+
+void set_scan_source(const imaging::DicomAttributes& text, wire::ImageIdentifiers& identifiers) {
+  const bool has_both_names = !text.station_name.empty() && !text.device_model_name.empty();
+  identifiers.set_device_name(
+      imaging::decode_utf8_or_latin1(text.station_name + (has_both_names ? " / " : "") + text.device_model_name));
+  const std::set<std::string_view> views = {"", "AP", "PA", "LL", "RL", "RLD", "LLD", "RLO", "LLO"};
+  identifiers.set_view(views.contains(text.view_position) ? text.view_position : "other");
+  if (absl::Time time;
+      absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time + text.timezone_offset, &time, nullptr) ||
+      absl::ParseTime("%E4Y%m%d%H%M%S", text.acquisition_time, absl::LocalTimeZone(), &time, nullptr)) {
+    identifiers.set_acquisition_time_s(absl::ToUnixSeconds(time));
+  }
 }
 
 }  // namespace
@@ -50,6 +64,7 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_series_instance_uid(normalize_identifier(text.series_instance_uid));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
   identifiers.set_sop_class_uid(normalize_identifier(text.sop_class_uid));
+  set_scan_source(text, identifiers);
   identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
   identifiers.set_name_tag(compute_attribute_tag(text.patient_name));
   identifiers.set_birth_date_tag(compute_attribute_tag(text.patient_birth_date));

@@ -56,6 +56,13 @@ struct DeliveryRoute {
   bool is_selected = true;
 };
 
+// What the statistics know of a DICOM image. Empty for any other scan.
+struct ScanSource {
+  std::string device_name;  // Station Name and Manufacturer's Model Name.
+  std::string view;         // A defined term of View Position, "other", or empty.
+  std::optional<WallTime> acquisition_time;
+};
+
 // The state changes once, from kPending, and is reported only after it is durable.
 struct RequestRecord {
   RequestId id;
@@ -71,6 +78,7 @@ struct RequestRecord {
   std::string input_checksum;  // See compute_input_checksum(). Empty in a record of spool format 1 or 2.
   // Equal for the requests of one patient, study and model, whose results share a series. Empty before spool format 5.
   std::string series_key;
+  ScanSource source;
 
   RequestState state = RequestState::kPending;
   WallTime end_time;

@@ -32,6 +32,7 @@ Status DeliveryService::start_threads() {
                             tls_layers,
                             spool_.get_database(),
                             spool_.get_reports(),
+                            spool_.get_statistics(),
                             access_log_,
                             {metrics_, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay"},
                             std::bind_front(&ReportRechecker::open_report_association, rechecker_.get()),

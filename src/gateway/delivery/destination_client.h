@@ -4,6 +4,7 @@
 
 #include "gateway/core/access_log.h"
 #include "gateway/core/outcome_counter.h"
+#include "gateway/core/statistics.h"
 #include "gateway/delivery/pacs_client.h"
 #include "gateway/delivery/preview_cache.h"
 #include "gateway/spool/report_queue.h"
@@ -16,6 +17,7 @@ struct DeliveryContext {
   const TlsLayers tls_layers;
   SpoolDatabase& database;
   ReportQueue& queue;
+  StatisticsRecorder& statistics;
   const AccessLog& access_log;
   OutcomeCounter overlay_attempts;
   AssociationOpener open_pacs_association;

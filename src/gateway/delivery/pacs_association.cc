@@ -1,11 +1,13 @@
 #include "gateway/delivery/pacs_association.h"
-#include "imaging/dicom/dataset.h"
 
 #include <arpa/inet.h>
 #include <dcmtk/dcmdata/dcistrmb.h>
 #include <dcmtk/dcmdata/dcostrmb.h>
 #include <dcmtk/ofstd/ofsockad.h>
 #include <fmt/ranges.h>
+
+#include "gateway/dicom/instance_buffer.h"
+#include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -29,6 +31,32 @@ OFCondition set_numeric_addresses(T_ASC_Parameters* parameters, const config::Ad
   std::array<char, INET_ADDRSTRLEN> host{};
   inet_ntop(AF_INET, &address.getSockaddr_in()->sin_addr, host.data(), host.size());
   return ASC_setPresentationAddresses(parameters, "localhost", fmt::format("{}:{}", host.data(), peer.port).c_str());
+}
+
+// A context has one transfer syntax, so each that an image may be stored in gets its own, and the PACS need not convert
+// it.
+void propose_received_classes(T_ASC_Parameters* parameters, const std::vector<std::string>& sop_class_uids) {
+  std::vector<const char*> syntaxes = {UID_LittleEndianExplicitTransferSyntax};
+  for (int index = 0; DcmXfer(E_TransferSyntax(index)).getXfer() != EXS_Unknown; ++index) {
+    const char* uid = DcmXfer(E_TransferSyntax(index)).getXferID();
+    if (index != EXS_LittleEndianExplicit && imaging::is_readable_transfer_syntax(uid)) {
+      syntaxes.push_back(uid);
+    }
+  }
+  for (const std::string& sop_class_uid : sop_class_uids) {
+    for (const char* syntax : syntaxes) {
+      ASC_addPresentationContext(parameters,
+                                 T_ASC_PresentationContextID(2 * ASC_countPresentationContexts(parameters) + 1),
+                                 sop_class_uid.c_str(), &syntax, 1, ASC_SC_ROLE_SCP);
+    }
+  }
+}
+
+const char* get_operation_name(T_DIMSE_Command command) {
+  return command == DIMSE_C_FIND_RQ   ? "C-FIND"
+         : command == DIMSE_C_GET_RQ  ? "C-GET"
+         : command == DIMSE_C_MOVE_RQ ? "C-MOVE"
+                                      : "C-STORE";
 }
 
 // PS3.8 section 9.3.4.
@@ -101,6 +129,7 @@ OFCondition PacsAssociation::request_association() {
     ASC_addPresentationContext(parameters, T_ASC_PresentationContextID(2 * index + 1), uids[index], syntaxes.data(),
                                syntaxes.size());
   }
+  propose_received_classes(parameters, classes_.received_uids);
   condition = set_numeric_addresses(parameters, peer_.address);
   const std::jthread timer = layer_.start_timer(std::chrono::seconds(kConnectionTimeoutS + kNegotiationTimeoutS));
   condition = condition.good() ? ASC_requestAssociation(network_, parameters, &association_) : condition;
@@ -133,6 +162,15 @@ Status PacsAssociation::store_instance(DcmDataset& instance, std::chrono::second
 }
 
 Result<QueryMatches> PacsAssociation::find_matches(DcmDataset& query, std::chrono::seconds timeout) {
+  TWINFER_ASSIGN_OR_RETURN(QueryAnswer answer, send_query(query, timeout, kMaxMatchCount));
+  if (answer.status != STATUS_Success) {
+    return make_error(ErrorCode::kUnavailable, "the PACS answered a C-FIND with status {:04X}", answer.status);
+  }
+  return std::move(answer.matches);
+}
+
+Result<QueryAnswer> PacsAssociation::send_query(DcmDataset& query, std::chrono::seconds timeout,
+                                                size_t max_match_count) {
   constexpr std::string_view kSopClassUid = UID_FINDStudyRootQueryRetrieveInformationModel;
   if (!accepts_class(kSopClassUid.data())) {
     return make_error(ErrorCode::kUnavailable, "{} at {} does not accept Study Root C-FIND from {}", peer_.ae_title,
@@ -143,14 +181,32 @@ Result<QueryMatches> PacsAssociation::find_matches(DcmDataset& query, std::chron
   request = {
       .MessageID = association_->nextMsgID++, .Priority = DIMSE_PRIORITY_MEDIUM, .DataSetType = DIMSE_DATASET_PRESENT};
   kSopClassUid.copy(request.AffectedSOPClassUID, DIC_UI_LEN);
-  QueryMatches matches;
-  TWINFER_ASSIGN_OR_RETURN(
-      const Uint16 status,
-      exchange_messages(message, request.MessageID, request.AffectedSOPClassUID, query, timeout, matches));
-  if (status != STATUS_Success) {
-    return make_error(ErrorCode::kUnavailable, "the PACS answered a C-FIND with status {:04X}", status);
-  }
-  return matches;
+  QueryAnswer answer;
+  TWINFER_ASSIGN_OR_RETURN(answer.status, exchange_messages(message, request.MessageID, request.AffectedSOPClassUID,
+                                                            query, timeout, answer.matches, max_match_count));
+  return answer;
+}
+
+Result<Uint16> PacsAssociation::get_instances(DcmDataset& identifier, std::chrono::seconds timeout,
+                                              const InstanceHandler& handle_instance) {
+  T_DIMSE_Message message = {DIMSE_C_GET_RQ};
+  T_DIMSE_C_GetRQ& request = message.msg.CGetRQ;
+  request = {association_->nextMsgID++, UID_GETStudyRootQueryRetrieveInformationModel, DIMSE_PRIORITY_LOW,
+             DIMSE_DATASET_PRESENT};
+  QueryMatches datasets;
+  return exchange_messages(message, request.MessageID, request.AffectedSOPClassUID, identifier, timeout, datasets,
+                           kMaxMatchCount, handle_instance);
+}
+
+Result<Uint16> PacsAssociation::move_instances(DcmDataset& identifier, const std::string& destination_ae_title,
+                                               std::chrono::seconds timeout) {
+  T_DIMSE_Message message = {DIMSE_C_MOVE_RQ};
+  T_DIMSE_C_MoveRQ& request = message.msg.CMoveRQ;
+  request = {association_->nextMsgID++, UID_MOVEStudyRootQueryRetrieveInformationModel, DIMSE_PRIORITY_LOW,
+             DIMSE_DATASET_PRESENT};
+  destination_ae_title.copy(request.MoveDestination, DIC_AE_LEN);
+  QueryMatches datasets;
+  return exchange_messages(message, request.MessageID, request.AffectedSOPClassUID, identifier, timeout, datasets);
 }
 
 Status PacsAssociation::send_echo(std::chrono::seconds timeout) {
@@ -170,7 +226,8 @@ Status PacsAssociation::send_echo(std::chrono::seconds timeout) {
 
 Result<Uint16> PacsAssociation::exchange_messages(T_DIMSE_Message& request, Uint16 message_id,
                                                   const char* sop_class_uid, DcmDataset& dataset,
-                                                  std::chrono::seconds timeout, QueryMatches& matches) {
+                                                  std::chrono::seconds timeout, QueryMatches& matches,
+                                                  size_t max_match_count, const InstanceHandler& handle_instance) {
   const T_ASC_PresentationContextID context_id = ASC_findAcceptedPresentationContextID(association_, sop_class_uid);
   layer_.set_send_timeout(timeout);
   OFCondition condition =
@@ -178,16 +235,15 @@ Result<Uint16> PacsAssociation::exchange_messages(T_DIMSE_Message& request, Uint
   Response response = {STATUS_Pending};
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   const std::jthread timer = layer_.start_timer(timeout);
-  const bool is_query = request.CommandField == DIMSE_C_FIND_RQ;
   // The standard has no pending status for a C-STORE, but some archives send one before the final status.
   while (condition.good() && DICOM_PENDING_STATUS(response.status)) {
-    condition = receive_response(request.CommandField | kResponseCommandBit, message_id, response);
-    if (condition.good() && is_query && response.has_dataset) {
+    condition = receive_response(request.CommandField | kResponseCommandBit, message_id, response, handle_instance);
+    if (condition.good() && request.CommandField != DIMSE_C_STORE_RQ && response.has_dataset) {
       auto match = std::make_unique<DcmDataset>();
-      condition = matches.size() < kMaxMatchCount
+      condition = matches.size() < max_match_count
                       ? receive_dataset(context_id, *match)
                       : makeDcmnetCondition(DIMSEC_OUTOFRESOURCES, OF_error,
-                                            fmt::format("over {} matches", kMaxMatchCount).c_str());
+                                            fmt::format("over {} matches", max_match_count).c_str());
       if (DICOM_PENDING_STATUS(response.status)) {
         matches.push_back(std::move(match));
       }
@@ -196,7 +252,8 @@ Result<Uint16> PacsAssociation::exchange_messages(T_DIMSE_Message& request, Uint
   if (condition.bad()) {
     condition = std::chrono::steady_clock::now() >= deadline ? DIMSE_NODATAAVAILABLE : condition;
     abort_association();
-    return make_error(ErrorCode::kUnavailable, "{} failed: {}", is_query ? "C-FIND" : "C-STORE", condition.text());
+    return make_error(ErrorCode::kUnavailable, "{} failed: {}", get_operation_name(request.CommandField),
+                      condition.text());
   }
   return response.status;
 }
@@ -222,13 +279,37 @@ OFCondition PacsAssociation::receive_dataset(T_ASC_PresentationContextID context
   return condition;
 }
 
-OFCondition PacsAssociation::receive_response(Uint16 command_field, Uint16 message_id, Response& response) {
+OFCondition PacsAssociation::receive_instance(T_ASC_PresentationContextID context_id, const T_DIMSE_C_StoreRQ& request,
+                                              const InstanceHandler& handle_instance) {
+  T_ASC_PresentationContext context{};
+  if (ASC_findAcceptedPresentationContext(association_->params, context_id, &context).bad()) {
+    return DIMSE_NOVALIDPRESENTATIONCONTEXTID;
+  }
+  ResourceQuota quota(4 * imaging::kMaxFileByteCount);  // Only the buffer's own limit applies.
+  InstanceBuffer buffer(quota, {});
+  const OFCondition condition = receive_file(association_, context, buffer, 0);
+  if (condition.bad()) {
+    return condition;
+  }
+  const Result<std::string_view> contents = buffer.get_contents();
+  const bool is_taken = handle_instance(contents.is_ok() ? Result(std::string(*contents)) : contents.get_error());
+  T_DIMSE_C_StoreRSP response{};
+  response.DimseStatus = is_taken ? STATUS_Success : STATUS_STORE_Refused_OutOfResources;
+  return DIMSE_sendStoreResponse(association_, context_id, &request, &response, nullptr);
+}
+
+OFCondition PacsAssociation::receive_response(Uint16 command_field, Uint16 message_id, Response& response,
+                                              const InstanceHandler& handle_instance) {
   T_DIMSE_Message message{};
   T_ASC_PresentationContextID context_id = 0;
   DcmDataset* command = nullptr;
   const OFCondition condition =
       DIMSE_receiveCommand(association_, DIMSE_BLOCKING, 0, &context_id, &message, nullptr, &command);
   const std::unique_ptr<DcmDataset> command_owner(command);
+  if (condition.good() && message.CommandField == DIMSE_C_STORE_RQ && handle_instance) {
+    response = {STATUS_Pending};
+    return receive_instance(context_id, message.msg.CStoreRQ, handle_instance);
+  }
   // DCMTK also fails for a response whose optional UIDs are empty, so this reads the command itself.
   if (command == nullptr || command->findAndGetUint16(DCM_Status, response.status).bad()) {
     return condition.bad() ? condition : DIMSE_BADMESSAGE;

@@ -1,4 +1,4 @@
-// One outgoing association with a PACS: the storage and query service classes, as user.
+// One outgoing association with a PACS: the storage, query and retrieval service classes, as user.
 #pragma once
 
 #include <dcmtk/dcmdata/dcdatset.h>
@@ -10,12 +10,18 @@ namespace twinfer::gateway {
 
 using QueryMatches = std::vector<std::unique_ptr<DcmDataset>>;
 
+struct QueryAnswer {
+  Uint16 status = STATUS_Success;  // The final one.
+  QueryMatches matches;
+};
+
 const char* get_class_name(const char* sop_class_uid);
 
 // SOP classes.
 struct ProposedClasses {
   std::vector<const char*> required_uids;  // If there are any, the peer must accept one.
   std::vector<const char*> optional_uids;
+  std::vector<std::string> received_uids;  // For C-GET. At most 6, since each needs a context per transfer syntax.
 };
 
 // Used by one thread, except for cancel_transfers(). It can be opened again after it has closed.
@@ -39,6 +45,15 @@ class PacsAssociation {
   // A Study Root C-FIND. Fails unless its final status is Success. Closes the association if that takes more than
   // `timeout`, or if the matches exceed kMaxMatchCount or kMaxMatchBytes.
   Result<QueryMatches> find_matches(DcmDataset& query, std::chrono::seconds timeout);
+  // The same for any final status.
+  Result<QueryAnswer> send_query(DcmDataset& query, std::chrono::seconds timeout, size_t max_match_count);
+  // A Study Root C-GET and C-MOVE. They return the final status. `handle_instance` gets each file, or why it is too
+  // large, and returns whether it takes it.
+  using InstanceHandler = std::function<bool(Result<std::string>)>;
+  Result<Uint16> get_instances(DcmDataset& identifier, std::chrono::seconds timeout,
+                               const InstanceHandler& handle_instance);
+  Result<Uint16> move_instances(DcmDataset& identifier, const std::string& destination_ae_title,
+                                std::chrono::seconds timeout);
   // Requires the class Verification. Closes the association after a failure.
   Status send_echo(std::chrono::seconds timeout);
   void release_association();
@@ -57,8 +72,14 @@ class PacsAssociation {
   OFCondition request_association();
   // Returns the final status. Appends the datasets of pending responses to `matches`.
   Result<Uint16> exchange_messages(T_DIMSE_Message& request, Uint16 message_id, const char* sop_class_uid,
-                                   DcmDataset& dataset, std::chrono::seconds timeout, QueryMatches& matches);
-  OFCondition receive_response(Uint16 command_field, Uint16 message_id, Response& response);
+                                   DcmDataset& dataset, std::chrono::seconds timeout, QueryMatches& matches,
+                                   size_t max_match_count = kMaxMatchCount,
+                                   const InstanceHandler& handle_instance = {});
+  // With `handle_instance`, it also serves a C-STORE request, and leaves `response` pending.
+  OFCondition receive_response(Uint16 command_field, Uint16 message_id, Response& response,
+                               const InstanceHandler& handle_instance);
+  OFCondition receive_instance(T_ASC_PresentationContextID context_id, const T_DIMSE_C_StoreRQ& request,
+                               const InstanceHandler& handle_instance);
   OFCondition receive_dataset(T_ASC_PresentationContextID context_id, DcmDataset& dataset);
   void abort_association();
   void free_association();

@@ -40,6 +40,7 @@ ReportSender::ReportSender(DeliveryContext& context, const Destination& destinat
       max_association_count_(destination.max_connection_count),
       unverified_alert_delay_(context.config.source_pacs.value().unverified_alert_delay),
       queue_(context.queue),
+      statistics_(context.statistics),
       report_seconds_(prometheus::BuildHistogram()
                           .Name("twinfer_gateway_report_seconds")
                           .Help("From acceptance to the report's delivery")
@@ -228,6 +229,9 @@ Status ReportSender::deliver_report(DestinationClient& client, const LeasedRepor
                                        {"destination", destination_.name}};
     report_seconds_.Add(labels, get_bucket_boundaries_s())
         .Observe(to_seconds(get_wall_time() - record.acceptance_time));
+    if (destination_.name == kPacsDestination) {
+      statistics_.count_delivery(record, get_wall_time());
+    }
     return queue_.mark_delivered(report);
   }
   spdlog::warn("attempt {} to deliver the report of request {} failed: {} ({})", report.refusal_count + 1,

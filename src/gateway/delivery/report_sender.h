@@ -56,6 +56,7 @@ class ReportSender {
   const size_t max_association_count_;
   const Duration unverified_alert_delay_;
   ReportQueue& queue_;
+  StatisticsRecorder& statistics_;
   prometheus::Family<prometheus::Histogram>& report_seconds_;
   prometheus::Family<prometheus::Counter>& attempts_;
   OutcomeCounter pacs_attempts_;

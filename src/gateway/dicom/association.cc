@@ -2,11 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <dcmtk/dcmdata/dcostrma.h>
 #include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
 
-#include "gateway/core/request_body.h"
+#include "gateway/dicom/instance_buffer.h"
 #include "identity/certificate.h"
 #include "imaging/dicom/dataset.h"
 
@@ -15,16 +14,6 @@ namespace {
 
 constexpr int kIdleTimeoutS = 60;
 constexpr size_t kMaxErrorCommentLength = 64;
-// Address space only. A typical radiograph then needs no reallocation.
-constexpr size_t kExpectedInstanceByteCount = size_t{16} << 20;
-
-// The start of a DICOM file, with the only element of the meta information that the decoder needs.
-std::string format_file_header(std::string transfer_syntax_uid) {
-  using namespace std::string_literals;
-  transfer_syntax_uid.resize((transfer_syntax_uid.size() + 1) / 2 * 2);
-  const std::string element = "\x02\0\x10\0UI"s + char(transfer_syntax_uid.size()) + '\0' + transfer_syntax_uid;
-  return std::string(128, '\0') + "DICM\x02\0\0\0UL\x04\0"s + char(element.size()) + "\0\0\0"s + element;
-}
 
 // A class that DCMTK does not know is private, or newer than its dictionary, and is taken for a storage class.
 bool is_served_class(const char* uid) {
@@ -74,54 +63,6 @@ std::unique_ptr<DcmDataset> create_status_detail(const StoreOutcome& outcome) {
   detail->putAndInsertString(DCM_ErrorComment, outcome.comment.substr(0, kMaxErrorCommentLength).c_str());
   return detail;
 }
-
-// Collects a data set without parsing it, since a parser belongs in a decoder process. Past a limit it discards the
-// data, so that the refusal can be sent in the same association.
-class InstanceBuffer final : public DcmConsumer {
- public:
-  InstanceBuffer(ResourceQuota& quota, const Claimant& claimant)
-      : max_byte_count_(std::min(imaging::kMaxFileByteCount, quota.get_limit(claimant.priority))),
-        body_(quota, claimant, kExpectedInstanceByteCount) {}
-
-  Result<std::string_view> get_contents() const {
-    TWINFER_RETURN_IF_ERROR(status_);
-    return body_.get_contents();
-  }
-
-  offile_off_t write(const void* data, offile_off_t byte_count) override {
-    if (status_.is_ok()) {
-      status_ = append_data({static_cast<const char*>(data), static_cast<size_t>(byte_count)});
-      if (!status_.is_ok()) {
-        body_.release_contents();
-      }
-    }
-    return byte_count;
-  }
-  OFBool good() const override { return OFTrue; }
-  OFCondition status() const override { return EC_Normal; }
-  OFBool isFlushed() const override { return OFTrue; }
-  offile_off_t avail() const override { return INT32_MAX; }
-  void flush() override {}
-
- private:
-  Status append_data(std::string_view data) {
-    if (body_.get_contents().size() + data.size() > max_byte_count_) {
-      return make_error(ErrorCode::kInvalidArgument, "the instance is above the limit of {} bytes", max_byte_count_);
-    }
-    if (!body_.append_data(data)) {
-      return make_error(ErrorCode::kResourceExhausted, "concurrent instances exceed dicom.max_buffered_mib");
-    }
-    return {};
-  }
-
-  const size_t max_byte_count_;
-  RequestBody body_;
-  Status status_;
-};
-
-struct InstanceStream final : DcmOutputStream {
-  explicit InstanceStream(InstanceBuffer& buffer) : DcmOutputStream(&buffer) {}
-};
 
 class Association {
  public:
@@ -255,18 +196,13 @@ class Association {
     Receipt receipt = context_.intake.create_receipt();
     receipt.is_abandoned = [this] { return connection_.layer.has_peer_closed(); };
     InstanceBuffer buffer(context_.memory_quota, claimant);
-    InstanceStream stream(buffer);
-    const std::string header = format_file_header(presentation.acceptedTransferSyntax);
-    buffer.write(header.data(), header.size());
-    T_ASC_PresentationContextID data_context_id = 0;
-    const OFCondition condition = DIMSE_receiveDataSetInFile(association_, DIMSE_NONBLOCKING, kIdleTimeoutS,
-                                                             &data_context_id, &stream, nullptr, nullptr);
-    if (condition.bad() || data_context_id != context_id) {
-      return condition.bad() ? condition : DIMSE_NOVALIDPRESENTATIONCONTEXTID;
+    if (const OFCondition condition = receive_file(association_, presentation, buffer, kIdleTimeoutS);
+        condition.bad()) {
+      return condition;
     }
     const Result<std::string_view> contents = buffer.get_contents();
     const StoreOutcome outcome = contents.is_ok()
-                                     ? context_.intake.submit_instance(*contents, claimant, caller_, receipt)
+                                     ? context_.intake.submit_instance(*contents, claimant, caller_, receipt, {})
                                      : context_.intake.refuse_unidentified_instance(contents.get_error(), caller_);
     T_DIMSE_C_StoreRSP response{};
     response.DimseStatus = static_cast<uint16_t>(outcome.status);

@@ -13,7 +13,7 @@ namespace twinfer::gateway {
 // Shared by all associations.
 struct AssociationContext {
   const DicomConfig& config;
-  DicomIntake& intake;
+  InstanceReceiver& intake;
   OutcomeCounter associations;
   ResourceQuota association_quota{config.max_association_count};
   ResourceQuota memory_quota{config.max_buffered_bytes};

@@ -77,10 +77,14 @@ void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
 
 }  // namespace
 
+bool is_valid_ae_title(std::string_view title) {
+  const auto is_allowed = [](char character) { return absl::ascii_isprint(character) && character != '\\'; };
+  return !title.empty() && title.size() <= kMaxAeTitleLength && std::ranges::all_of(title, is_allowed);
+}
+
 std::string check_ae_title(config::TableReader& table, std::string_view key, std::string title) {
   absl::StripAsciiWhitespace(&title);
-  const auto is_allowed = [](char character) { return absl::ascii_isprint(character) && character != '\\'; };
-  if (title.empty() || title.size() > kMaxAeTitleLength || !std::ranges::all_of(title, is_allowed)) {
+  if (!is_valid_ae_title(title)) {
     table.report_error(key, "expected an AE title of 1 to 16 printable ASCII characters other than a backslash");
   }
   return title;

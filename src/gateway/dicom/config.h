@@ -37,6 +37,8 @@ struct DicomConfig {
   }
 };
 
+bool is_valid_ae_title(std::string_view title);
+
 // These report errors to their tables.
 DicomConfig read_dicom_config(config::TableReader& root_table, const std::string& default_model);
 // The parts of that function. `table` is [dicom], and `dicom` has its senders and models.

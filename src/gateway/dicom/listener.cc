@@ -10,7 +10,7 @@ constexpr size_t kMaxUnadmittedCount = 128;
 
 }  // namespace
 
-DicomListener::DicomListener(const DicomConfig& config, DicomIntake& intake, prometheus::Registry& metrics)
+DicomListener::DicomListener(const DicomConfig& config, InstanceReceiver& intake, prometheus::Registry& metrics)
     : context_{config, intake, {metrics, "twinfer_gateway_dicom_associations_total", "Ended incoming associations"}} {}
 
 DicomListener::~DicomListener() {

@@ -11,7 +11,7 @@ namespace twinfer::gateway {
 
 class DicomListener {
  public:
-  DicomListener(const DicomConfig& config, DicomIntake& intake, prometheus::Registry& metrics);
+  DicomListener(const DicomConfig& config, InstanceReceiver& intake, prometheus::Registry& metrics);
   // Answers the instances that were received whole, and ends the associations.
   ~DicomListener();
 

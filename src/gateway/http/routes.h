@@ -33,6 +33,8 @@ void add_patient_routes(HttpServer& server, const RouteContext& context);
 void add_recheck_routes(HttpServer& server, const RouteContext& context);
 // /v1/canaries...
 void add_canary_routes(HttpServer& server, const RouteContext& context);
+// /v1/statistics.
+void add_statistics_routes(HttpServer& server, const RouteContext& context);
 // The status page, its data, and /openapi.json.
 void add_status_routes(HttpServer& server, const RouteContext& context);
 

@@ -96,6 +96,7 @@ void add_status_routes(HttpServer& server, const RouteContext& context) {
   add_file("/", "text/html", kPageHtml);
   add_file(R"(/page\.css)", "text/css", kPageCss);
   add_file(R"(/page\.js)", "text/javascript", kPageScript);
+  add_file(R"(/statistics\.js)", "text/javascript", kStatisticsScript);
   add_file(R"(/icon\.svg)", "image/svg+xml", kIconSvg);
   add_file(R"(/openapi\.json)", "application/json", kOpenApiJson);
   server.add_route(HttpServer::Method::kGet, "/v1/status", create_handler(context, describe_status));

@@ -29,20 +29,31 @@ struct IntakeOptions {
   std::function<std::vector<DeliveryRoute>(const std::string& model_name, const Caller&)> list_routes;
 };
 
-// Thread-safe.
-class DicomIntake {
+// What a DICOM listener gives its instances to. Thread-safe.
+class InstanceReceiver {
+ public:
+  virtual ~InstanceReceiver() = default;
+
+  // If `study_instance_uid` is not empty, the file must be in that study.
+  virtual StoreOutcome submit_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
+                                       const Receipt& receipt, std::string_view study_instance_uid) = 0;
+  // For an instance whose attributes are unknown.
+  virtual StoreOutcome refuse_unidentified_instance(const Error& error, const Caller& caller) = 0;
+  virtual const AccessLog& get_access_log() const = 0;
+  virtual Receipt create_receipt() = 0;
+};
+
+class DicomIntake final : public InstanceReceiver {
  public:
   DicomIntake(IntakeOptions options, RequestService& service, prometheus::Registry& metrics);
 
-  // Blocks until each model's request is durable or refused. If `study_instance_uid` is not empty, the file must be in
-  // that study.
+  // Blocks until each model's request is durable or refused.
   StoreOutcome submit_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
-                               const Receipt& receipt, std::string_view study_instance_uid = {});
-  // For an instance whose attributes are unknown.
-  StoreOutcome refuse_unidentified_instance(const Error& error, const Caller& caller);
+                               const Receipt& receipt, std::string_view study_instance_uid) override;
+  StoreOutcome refuse_unidentified_instance(const Error& error, const Caller& caller) override;
   bool has_models() const { return !options_.model_names.empty(); }
-  const AccessLog& get_access_log() const { return service_.get_access_log(); }
-  Receipt create_receipt() { return service_.create_receipt(); }
+  const AccessLog& get_access_log() const override { return service_.get_access_log(); }
+  Receipt create_receipt() override { return service_.create_receipt(); }
 
  private:
   // Counts and logs a refusal.

@@ -163,6 +163,13 @@ std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submissio
     }
     Result<Acceptances> results = spool_->get_admission().add_instance(requests, submission.identity);
     if (results.is_ok()) {
+      for (size_t index = 0; index < results->size(); ++index) {
+        const Result<Acceptance>& result = (*results)[index];
+        if (const auto cause = result.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(result.get_error())) {
+          spool_->get_statistics().count_skip(get_wall_time(), submission.priority, model_names[index],
+                                              get_scan_source(submission.identifiers), *cause);
+        }
+      }
       return *std::move(results);
     }
     return Acceptances(requests.size(), results.get_error());
@@ -335,6 +342,7 @@ void RequestService::handle_assignment(const WorkAssignment& assignment) {
   };
   for (const RequestRecord& record : assignment.stored_records) {
     telemetry_.record_outcome(record);
+    spool_->get_statistics().count_outcome(record);
     notify_watchers(record.id, record);
   }
   for (const auto& [id, record] : assignment.ended_requests) {

@@ -9,6 +9,8 @@ constexpr std::string_view kCopiedRestoreKind = "copied restore";
 // Its one document is RestoreMark::downtime.
 constexpr std::string_view kDowntimeKind = "downtime";
 
+constexpr const char* kAboveEveryKey = "0";  // Follows the prefix of encode_key().
+
 // The prefix lets `key` be empty, which a parameter cannot.
 std::string encode_key(std::string_view key) { return fmt::format("/{}", key); }
 
@@ -34,16 +36,21 @@ void DocumentStore::store_document(Transaction& transaction, std::string_view ki
 }
 
 std::map<std::string, std::string> DocumentStore::load_documents(Transaction& transaction, std::string_view kind,
-                                                                 std::string_view first_key) {
+                                                                 std::string_view first_key,
+                                                                 std::optional<std::string_view> end_key) {
   std::map<std::string, std::string> documents;
   for (const SqlRow& row :
-       transaction.query_rows("SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name >= ?2",
-                              {kind, encode_key(first_key)})) {
+       transaction.query_rows("SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name >= ?2 AND name < ?3",
+                              {kind, encode_key(first_key), end_key ? encode_key(*end_key) : kAboveEveryKey})) {
     if (std::optional<std::string> value = open_document(transaction, row)) {
       documents[row[1].bytes.substr(1)] = *std::move(value);
     }
   }
   return documents;
+}
+
+void DocumentStore::remove_documents_before(Transaction& transaction, std::string_view kind, std::string_view end_key) {
+  transaction.execute_statement("DELETE FROM documents WHERE kind = ?1 AND name < ?2", {kind, encode_key(end_key)});
 }
 
 Result<std::map<std::string, std::string>> DocumentStore::list_documents(std::string_view kind) {

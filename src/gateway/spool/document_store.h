@@ -40,9 +40,11 @@ class DocumentStore {
   // The steps for a caller's own transaction. The result is absent for a missing or damaged document.
   static std::optional<std::string> load_document(Transaction& transaction, std::string_view kind,
                                                   std::string_view key);
-  // By key, from `first_key` on.
+  // By key, from `first_key` on, and before `end_key`.
   static std::map<std::string, std::string> load_documents(Transaction& transaction, std::string_view kind,
-                                                           std::string_view first_key);
+                                                           std::string_view first_key,
+                                                           std::optional<std::string_view> end_key = {});
+  static void remove_documents_before(Transaction& transaction, std::string_view kind, std::string_view end_key);
   static void store_document(Transaction& transaction, std::string_view kind, std::string_view key,
                              std::string_view value);
   // Of a row that `spool recover` has found, unless the key has a document.

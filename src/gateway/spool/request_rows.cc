@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/core/site_findings.h"
+#include "gateway/core/statistics.h"
 #include "gateway/spool/identifier_index.h"
 
 namespace twinfer::gateway {
@@ -439,6 +440,7 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
       .timeout = std::chrono::microseconds(stored->timeout_us()),
       .input_checksum = stored->input_checksum(),
       .series_key = stored->series_key(),
+      .source = get_scan_source(stored->origin().identifiers()),
       .state = RequestState(stored->state()),
       .end_time = WallTime(WallTime::duration(stored->end_time_us())),
       .logits_fixed_point = get_logits(*stored),

@@ -7,6 +7,7 @@
 #include "gateway/spool/document_store.h"
 #include "gateway/spool/recheck_state.h"
 #include "gateway/spool/report_queue.h"
+#include "gateway/spool/statistics_store.h"
 #include "gateway/spool/work_exchange.h"
 
 namespace twinfer::gateway {
@@ -37,6 +38,7 @@ class Spool {
   Admission& get_admission() { return admission_; }
   ReportQueue& get_reports() { return reports_; }
   DocumentStore& get_documents() { return documents_; }
+  StatisticsRecorder& get_statistics() { return statistics_; }
 
   Result<RequestRecord> read_request(RequestId id);
   Result<wire::ImageIdentifiers> read_identifiers(RequestId id);
@@ -47,6 +49,8 @@ class Spool {
   // Renews this gateway's leases, deletes expired results, erases deleted rows, and updates the tombstone file. Called
   // about once a second, by one thread at a time.
   Result<SpoolUsage> run_maintenance();
+  // Stores the counts of get_statistics(). After an error they are lost, since the commit may have succeeded.
+  Status store_statistics() { return add_statistics(database_, statistics_.take_groups()); }
 
  private:
   const SpoolOptions options_;
@@ -55,6 +59,7 @@ class Spool {
   Admission admission_{database_, options_, acceptor_token_};
   ReportQueue reports_{database_};
   DocumentStore documents_{database_};
+  StatisticsRecorder statistics_;
 };
 
 }  // namespace twinfer::gateway

@@ -55,12 +55,12 @@ async function fetchJson(path, options) {
   return body;
 }
 
-// Draws the axes for `history` and returns the mappings from an interval's index and a value to coordinates.
-function drawAxes(plot, history, largestValue) {
+// Clears `plot`, and returns the mappings from a column's index and a value to coordinates.
+function drawValueAxis(plot, columnCount, largestValue) {
   const [left, right, top, bottom] = [42, plot.clientWidth - 2, 8, plot.clientHeight - 20];
   const magnitude = 10 ** Math.floor(Math.log10(largestValue || 1));
   const maximum = magnitude * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= largestValue);
-  const step = (right - left) / history.intervals.length;
+  const step = (right - left) / columnCount;
   const getY = (value) => bottom - ((bottom - top) * value) / maximum;
   plot.replaceChildren();
   for (const value of [0, maximum / 2, maximum]) {
@@ -69,12 +69,18 @@ function drawAxes(plot, history, largestValue) {
       createShape("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, `${+value.toPrecision(3)}`),
     );
   }
+  return { getX: (index) => left + (index + 0.5) * step, getY, step, right, bottom };
+}
+
+// The same, with a column for each interval of `history` and a time axis.
+function drawAxes(plot, history, largestValue) {
+  const { getX, getY, step, right, bottom } = drawValueAxis(plot, history.intervals.length, largestValue);
   for (let ageS = 0; ageS < history.intervals.length * history.interval_s; ageS += 60) {
     const position = { x: right - (ageS / history.interval_s) * step, y: bottom + 16 };
     const label = ageS ? `−${ageS / 60} min` : "now";
     plot.append(createShape("text", { ...position, "text-anchor": ageS ? "middle" : "end" }, label));
   }
-  return { getX: (index) => left + (index + 0.5) * step, getY, step };
+  return { getX, getY, step };
 }
 
 function drawThroughput(history) {
@@ -219,6 +225,7 @@ function showStatus(status) {
   showUnapprovedDescriptions(status.unapproved_descriptions ?? {});
   showList("misfiled", status.misfiled_reports ?? [], createMisfiledItem);
   showList("requests", status.recent_requests, createRequestRow);
+  refreshStatistics("misfiled_reports" in status); // Only an administrator gets that key.
 }
 
 async function refreshPeriodically() {

@@ -1,0 +1,133 @@
+#include "cli/study/pacs_retriever.h"
+
+#include <dcmtk/dcmdata/dcuid.h>
+
+#include "gateway/rendering/instance_header.h"
+#include "imaging/dicom/character_set.h"
+#include "imaging/dicom/dataset.h"
+
+namespace twinfer::cli {
+namespace {
+
+// An archive may first recall an old image from slower storage.
+constexpr std::chrono::seconds kPacsResponseTimeout(300);
+constexpr size_t kMaxStudyMatchCount = 100'000;
+constexpr std::array kRadiographClasses = {UID_ComputedRadiographyImageStorage,
+                                           UID_DigitalXRayImageStorageForPresentation,
+                                           UID_DigitalXRayImageStorageForProcessing, UID_SecondaryCaptureImageStorage};
+
+Status write_identifier(const char* level, const gateway::QueryKeys& keys, DcmDataset& identifier) {
+  for (const auto& [tag, value] : keys) {
+    TWINFER_RETURN_IF_ERROR(gateway::put_strings(identifier, {{tag, value}}));
+    if (!imaging::is_ascii(value)) {
+      TWINFER_RETURN_IF_ERROR(gateway::put_strings(identifier, {{DCM_SpecificCharacterSet, "ISO_IR 192"}}));
+    }
+  }
+  return gateway::put_strings(identifier, {{DCM_QueryRetrieveLevel, level}});
+}
+
+}  // namespace
+
+Status PacsRetriever::start_listening() {
+  TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
+  const gateway::Peer& pacs = options_.pacs;
+  TWINFER_ASSIGN_OR_RETURN(tls_layer_, gateway::create_tls_layer(pacs.tls, NET_REQUESTOR, pacs.address.host));
+  if (!options_.move_address) {
+    storage_classes_ = {kRadiographClasses.begin(), kRadiographClasses.end()};
+    return {};
+  }
+  listener_config_ = {.ae_title = options_.ae_title, .calling_ae_titles = {pacs.ae_title}, .tls = pacs.tls};
+  return listener_.emplace(listener_config_, static_cast<InstanceReceiver&>(*this), metrics_)
+      .start_listening(*options_.move_address);
+}
+
+Status PacsRetriever::open_association() {
+  if (association_ && association_->is_open()) {
+    return {};
+  }
+  const std::vector<const char*> services = {UID_FINDStudyRootQueryRetrieveInformationModel,
+                                             options_.move_address ? UID_MOVEStudyRootQueryRetrieveInformationModel
+                                                                   : UID_GETStudyRootQueryRetrieveInformationModel};
+  association_.emplace(options_.ae_title, options_.pacs,
+                       gateway::ProposedClasses{{}, services, {storage_classes_.begin(), storage_classes_.end()}},
+                       tls_layer_);
+  TWINFER_RETURN_IF_ERROR(association_->open_association());
+  for (const char* uid : services) {
+    if (!association_->accepts_class(uid)) {
+      release_association();
+      return make_error(ErrorCode::kFailedPrecondition, "{} does not accept {} from {}{}", options_.pacs.to_string(),
+                        gateway::get_class_name(uid), options_.ae_title,
+                        uid == services[1] && !options_.move_address ? "; use C-MOVE with --move-address" : "");
+    }
+  }
+  return {};
+}
+
+void PacsRetriever::release_association() {
+  if (association_ && association_->is_open()) {
+    association_->release_association();
+  }
+}
+
+Result<gateway::QueryAnswer> PacsRetriever::send_query(const char* level, const gateway::QueryKeys& keys) {
+  DcmDataset query;
+  TWINFER_RETURN_IF_ERROR(write_identifier(level, keys, query));
+  return association_.value().send_query(query, kPacsResponseTimeout, kMaxStudyMatchCount);
+}
+
+Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
+  // An association has contexts for only a few classes.
+  if (!options_.move_address && !image.sop_class_uid.empty() && !storage_classes_.contains(image.sop_class_uid)) {
+    storage_classes_ = {kRadiographClasses.begin(), kRadiographClasses.end()};
+    storage_classes_.insert(image.sop_class_uid);
+    release_association();
+    TWINFER_RETURN_IF_ERROR(open_association());
+  }
+  DcmDataset identifier;
+  TWINFER_RETURN_IF_ERROR(write_identifier("IMAGE",
+                                           {{DCM_StudyInstanceUID, image.uids.study_instance_uid},
+                                            {DCM_SeriesInstanceUID, image.uids.series_instance_uid},
+                                            {DCM_SOPInstanceUID, image.uids.sop_instance_uid}},
+                                           identifier));
+  std::unique_lock lock(mutex_);
+  instances_.emplace();
+  lock.unlock();
+  const Result<Uint16> status =
+      options_.move_address ? association_.value().move_instances(identifier, options_.ae_title, kPacsResponseTimeout)
+                            : association_.value().get_instances(identifier, kPacsResponseTimeout,
+                                                                 std::bind_front(&PacsRetriever::add_instance, this));
+  lock.lock();
+  std::vector<Result<std::string>> instances = std::exchange(instances_, std::nullopt).value();
+  TWINFER_RETURN_IF_ERROR(status);
+  if (instances.size() == 1 && (*status == STATUS_Success || !instances[0].is_ok())) {
+    return std::move(instances[0]);
+  }
+  return make_error(ErrorCode::kNotFound, "the PACS has sent {} instances, and ended the {} with status {:04X}{}",
+                    instances.size(), options_.move_address ? "C-MOVE" : "C-GET", *status,
+                    *status == STATUS_MOVE_Refused_MoveDestinationUnknown ? ": it does not know --ae-title" : "");
+}
+
+// Two instances are an error, so further ones need no memory.
+bool PacsRetriever::add_instance(Result<std::string> file) {
+  const std::scoped_lock lock(mutex_);
+  if (!instances_ || instances_->size() >= 2) {
+    return false;
+  }
+  instances_->push_back(std::move(file));
+  return true;
+}
+
+gateway::StoreOutcome PacsRetriever::submit_instance(std::string_view file_contents, const gateway::Claimant&,
+                                                     const gateway::Caller&, const gateway::Receipt&,
+                                                     std::string_view) {
+  return add_instance(std::string(file_contents)) ? gateway::StoreOutcome()
+                                                  : gateway::StoreOutcome{gateway::StoreStatus::kOutOfResources,
+                                                                          "the study has not requested this instance"};
+}
+
+gateway::StoreOutcome PacsRetriever::refuse_unidentified_instance(const Error& error, const gateway::Caller&) {
+  add_instance(error);
+  return {gateway::StoreStatus::kUnreadable, error.message};
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,55 @@
+// A study's one association with a PACS. Images stay in memory.
+#pragma once
+
+#include "cli/study/pacs_search.h"
+#include "gateway/dicom/listener.h"
+
+namespace twinfer::cli {
+
+struct RetrievalOptions {
+  gateway::Peer pacs;
+  std::string ae_title = "TWINFER_STUDY";
+  // Where the PACS reaches `ae_title`, for C-MOVE. Absent: C-GET.
+  std::optional<config::Address> move_address;
+};
+
+// Not thread-safe. An error with kUnavailable means that the association has failed. The next call opens another.
+class PacsRetriever final : gateway::InstanceReceiver {
+ public:
+  explicit PacsRetriever(RetrievalOptions options) : options_(std::move(options)) {}
+  ~PacsRetriever() override { release_association(); }
+
+  // Loads the TLS files, and starts the listener for C-MOVE.
+  Status start_listening();
+  // kFailedPrecondition if the PACS does not offer the service, since no repetition can help.
+  Status open_association();
+  void release_association();
+  // These two follow open_association().
+  Result<gateway::QueryAnswer> send_query(const char* level, const gateway::QueryKeys& keys);
+  // The image's file.
+  Result<std::string> retrieve_image(const PacsImage& image);
+
+ private:
+  gateway::StoreOutcome submit_instance(std::string_view file_contents, const gateway::Claimant&,
+                                        const gateway::Caller&, const gateway::Receipt&, std::string_view) override;
+  gateway::StoreOutcome refuse_unidentified_instance(const Error& error, const gateway::Caller&) override;
+  const gateway::AccessLog& get_access_log() const override { return access_log_; }
+  gateway::Receipt create_receipt() override { return {}; }
+  // Returns whether a retrieval awaits it.
+  bool add_instance(Result<std::string> file);
+
+  const RetrievalOptions options_;
+  std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
+  std::set<std::string> storage_classes_;  // Proposed for C-GET.
+  std::optional<gateway::PacsAssociation> association_;
+
+  std::mutex mutex_;
+  std::optional<std::vector<Result<std::string>>> instances_;  // During a retrieval.
+
+  gateway::AccessLog access_log_{{}};
+  prometheus::Registry metrics_;
+  gateway::DicomConfig listener_config_;
+  std::optional<gateway::DicomListener> listener_;
+};
+
+}  // namespace twinfer::cli

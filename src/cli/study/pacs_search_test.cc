@@ -1,0 +1,99 @@
+#include "cli/study/pacs_search.h"
+
+#include <gmock/gmock.h>
+
+#include "cli/study/daily_window.h"
+#include "gateway/rendering/instance_header.h"
+#include "imaging/dicom/dataset.h"
+
+namespace twinfer::cli {
+namespace {
+
+constexpr const char* kSearchedDate = "20240102";
+
+// One study for each of `times`. An answer has at most `limit` matches, and then ends with `truncation_status`.
+struct LimitedPacs {
+  std::vector<std::string> times;
+  size_t limit = SIZE_MAX;
+  Uint16 truncation_status = STATUS_Success;
+  size_t query_count = 0;
+  std::set<std::string> study_uids;
+
+  Status search_day() {
+    EXPECT_TRUE(imaging::initialize_dcmtk().is_ok());
+    return find_studies_by_date(std::bind_front(&LimitedPacs::answer_query, this), kSearchedDate, study_uids);
+  }
+
+  Result<gateway::QueryAnswer> answer_query(const char*, const gateway::QueryKeys& keys) {
+    ++query_count;
+    const std::string& range = keys.at(1).second;
+    const std::string first_time = range.substr(0, range.find('-'));
+    const std::string last_time = range.substr(range.find('-') + 1);
+    gateway::QueryAnswer answer;
+    for (size_t index = 0; index < times.size(); ++index) {
+      const std::string& time = times[index];
+      if (!range.empty() && (time.empty() || time < first_time || (!last_time.empty() && time > last_time))) {
+        continue;
+      }
+      if (answer.matches.size() == limit) {
+        answer.status = truncation_status;
+        break;
+      }
+      TWINFER_RETURN_IF_ERROR(gateway::put_strings(
+          *answer.matches.emplace_back(std::make_unique<DcmDataset>()),
+          {{DCM_StudyDate, kSearchedDate}, {DCM_StudyTime, time}, {DCM_StudyInstanceUID, std::to_string(index)}}));
+    }
+    return answer;
+  }
+};
+
+// With three precisions.
+std::vector<std::string> generate_study_times(size_t count) {
+  std::vector<std::string> times;
+  for (size_t index = 0; index < count; ++index) {
+    const size_t minute = index * 617 % 1440;
+    times.push_back(fmt::format("{:02}{:02}{}", minute / 60, minute % 60, std::array{"", "30", "59.5"}[index % 3]));
+  }
+  return times;
+}
+
+TEST(PacsSearchTest, FindsEveryStudyWhetherOrNotThePacsAdmitsATruncation) {
+  for (const Uint16 status : {STATUS_Success, STATUS_FIND_Cancel, STATUS_FIND_Refused_OutOfResources}) {
+    for (const size_t limit : {3, 10, 199, 200}) {
+      LimitedPacs pacs = {generate_study_times(200), limit, status};
+      EXPECT_TRUE(pacs.search_day().is_ok());
+      EXPECT_EQ(pacs.study_uids.size(), 200) << limit;
+    }
+  }
+}
+
+TEST(PacsSearchTest, CompleteDayTakesThreeQueries) {
+  LimitedPacs pacs = {generate_study_times(200)};
+  EXPECT_TRUE(pacs.search_day().is_ok());
+  EXPECT_EQ(pacs.query_count, 3);
+}
+
+TEST(PacsSearchTest, FailsIfTheTimesCannotReachEveryStudy) {
+  for (const char* time : {"", "120000"}) {
+    for (const Uint16 status : {STATUS_Success, STATUS_FIND_Cancel}) {
+      LimitedPacs pacs = {std::vector<std::string>(20, time), 10, status};
+      pacs.times.insert(pacs.times.begin(), {"080000", "090000"});
+      pacs.times.emplace_back("100000");
+      EXPECT_FALSE(pacs.search_day().is_ok());
+    }
+  }
+}
+
+TEST(DailyWindowTest, MaySpanMidnight) {
+  using namespace std::chrono_literals;
+  const auto list_flags = [](const DailyWindow& window) {
+    return std::array{window.contains_time(359min), window.contains_time(6h), window.contains_time(20h)};
+  };
+  EXPECT_EQ(list_flags(*DailyWindow::parse_text("20:00-06:00")), (std::array{true, false, true}));
+  EXPECT_EQ(list_flags(*DailyWindow::parse_text("06:00-20:00")), (std::array{false, true, false}));
+  EXPECT_EQ(list_flags(DailyWindow()), (std::array{true, true, true}));
+  EXPECT_FALSE(DailyWindow::parse_text("20:00-24:00").is_ok());
+}
+
+}  // namespace
+}  // namespace twinfer::cli

@@ -1,0 +1,273 @@
+#include "cli/study/pacs_study.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "base/file.h"
+#include "cli/study/daily_window.h"
+#include "cli/study/pacs_retriever.h"
+
+namespace twinfer::cli {
+namespace {
+
+constexpr Duration kPacsRetryDelay = std::chrono::seconds(1);
+// The PACS may have closed an idle association, so only a second failure counts.
+constexpr size_t kMaxPacsAttemptCount = 2;
+constexpr size_t kMaxAccessionFileBytes = size_t{64} << 20;
+
+Result<RetrievalOptions> parse_retrieval_options(const PacsStudyOptions& options) {
+  const size_t index = options.peer.rfind('@');
+  const Result<config::Address> address = config::Address::parse_text(options.peer.substr(index + 1));
+  if (index == std::string::npos || !address.is_ok() || !gateway::is_valid_ae_title(options.peer.substr(0, index)) ||
+      !gateway::is_valid_ae_title(options.ae_title)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--pacs is '{}' and --ae-title '{}', expected AE_TITLE@HOST:PORT and titles of 1 to 16 characters",
+        options.peer, options.ae_title);
+  }
+  RetrievalOptions retrieval = {{"--pacs", *address, options.peer.substr(0, index), {{}, options.ca_certificate}},
+                                options.ae_title};
+  if (!options.credentials.certificate.empty()) {
+    retrieval.pacs.tls.credentials = options.credentials;
+  }
+  if (!options.move_address.empty()) {
+    TWINFER_ASSIGN_OR_RETURN(retrieval.move_address, config::Address::parse_text(options.move_address));
+  }
+  const gateway::DicomTlsFiles& tls = retrieval.pacs.tls;
+  if (tls.is_enabled() && retrieval.move_address && !tls.credentials) {
+    return Error{ErrorCode::kInvalidArgument, "--move-address with TLS needs --pacs-certificate"};
+  }
+  if (!tls.is_enabled() && !options.allows_cleartext &&
+      !(config::is_loopback_host(address->host) &&
+        config::is_loopback_host(retrieval.move_address.value_or(*address).host))) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "DICOM outside loopback carries patient data in cleartext: turn on TLS with --pacs-ca-certificate, or "
+                 "add --allow-cleartext on a trusted network"};
+  }
+  return retrieval;
+}
+
+// Each day of `range`, as YYYYMMDD.
+Result<std::vector<std::string>> list_dates(const std::string& range) {
+  const std::vector<std::string> bounds = absl::StrSplit(range, '-');
+  std::vector<absl::CivilDay> days;
+  for (const std::string& text : bounds) {
+    if (absl::Time time; text.size() == 8 && absl::ParseTime("%E4Y%m%d", text, &time, nullptr)) {
+      days.push_back(absl::ToCivilDay(time, absl::UTCTimeZone()));
+    }
+  }
+  if (days.size() != bounds.size() || days.size() > 2 || days.front() > days.back()) {
+    return make_error(ErrorCode::kInvalidArgument, "--study-dates is '{}', expected YYYYMMDD or YYYYMMDD-YYYYMMDD",
+                      range);
+  }
+  std::vector<std::string> dates;
+  for (absl::CivilDay day = days.front(); day <= days.back(); ++day) {
+    dates.push_back(fmt::format("{:04}{:02}{:02}", day.year(), day.month(), day.day()));
+  }
+  return dates;
+}
+
+Result<std::vector<std::string>> read_accession_numbers(const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxAccessionFileBytes));
+  std::vector<std::string> numbers;
+  for (const auto line :
+       absl::StrSplit(absl::StripPrefix(text, "\xef\xbb\xbf"), absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
+    numbers.emplace_back(absl::StripAsciiWhitespace(line));
+  }
+  return numbers;
+}
+
+std::string format_image_name(const gateway::InstanceUids& uids) {
+  return fmt::format("pacs:{}/{}/{}", uids.study_instance_uid, uids.series_instance_uid, uids.sop_instance_uid);
+}
+
+std::chrono::minutes get_local_time_of_day() {
+  const absl::CivilMinute time =
+      absl::ToCivilMinute(absl::FromChrono(std::chrono::system_clock::now()), absl::LocalTimeZone());
+  return std::chrono::minutes(60 * time.hour() + time.minute());
+}
+
+// The workers take turns at the PACS, so it serves one operation at a time, and no image waits for a worker.
+class PacsStudyRun {
+ public:
+  // Each of `selectors` is a date or an accession number.
+  PacsStudyRun(const StudyOptions& options, StudyScorer& scorer, PacsRetriever& retriever, DailyWindow window,
+               std::vector<std::string> selectors)
+      : options_(options), scorer_(scorer), retriever_(retriever), window_(window), selectors_(std::move(selectors)) {
+    for (const StudyRow& row : scorer.get_file().get_rows()) {
+      existing_names_.insert(row.at("scan"));
+    }
+  }
+
+  Status evaluate_images() {
+    {
+      std::vector<std::jthread> threads(options_.concurrency);
+      std::ranges::generate(threads, [this] { return std::jthread([this] { run_worker(); }); });
+    }
+    TWINFER_RETURN_IF_ERROR(scorer_.print_summary(listed_names_.size()));
+    if (failed_search_count_ > 0) {
+      return make_error(ErrorCode::kUnavailable, "{} searches have failed, so images may be missing",
+                        failed_search_count_);
+    }
+    return {};
+  }
+
+ private:
+  void run_worker() {
+    for (std::unique_lock lock(mutex_); list_next_images(); lock.lock()) {
+      const PacsImage image = std::move(images_.front());
+      images_.pop_front();
+      std::this_thread::sleep_until(next_retrieval_time_);
+      Result<std::string> contents = run_pacs_operation<std::string>([&] {
+        next_retrieval_time_ = std::chrono::steady_clock::now() + from_seconds(1 / options_.pacs.max_rate);
+        return retriever_.retrieve_image(image);
+      });
+      lock.unlock();
+      scorer_.record_row(format_image_name(image.uids), create_row(image, std::move(contents)));
+    }
+  }
+
+  Result<StudyRow> create_row(const PacsImage& image, Result<std::string> contents) {
+    TWINFER_ASSIGN_OR_RETURN(StudyRow row, scorer_.start_row(format_image_name(image.uids), contents));
+    const Status attribute_status = scorer_.add_attributes(contents, row);
+    if (attribute_status.is_ok() && contents.is_ok() &&
+        row["sop_instance_uid"] != format_text_cell(image.uids.sop_instance_uid)) {
+      return Error{ErrorCode::kFailedPrecondition, "the PACS has sent another instance"};
+    }
+    return scorer_.score_scan(std::move(contents), attribute_status, std::move(row));
+  }
+
+  // Returns whether `images_` has one. Requires `mutex_`.
+  bool list_next_images() {
+    const QuerySender send_query = [this](const char* level, const gateway::QueryKeys& keys) {
+      return run_pacs_operation<gateway::QueryAnswer>([&] { return retriever_.send_query(level, keys); });
+    };
+    while (images_.empty() && scorer_.is_running() && (!study_uids_.empty() || selector_index_ < selectors_.size())) {
+      if (study_uids_.empty()) {
+        scorer_.show_progress(selector_index_);
+        const std::string& selector = selectors_[selector_index_++];
+        const auto find_studies =
+            options_.pacs.study_dates.empty() ? find_studies_by_accession_number : find_studies_by_date;
+        check_search(selector, find_studies(send_query, selector, study_uids_));
+        continue;
+      }
+      const std::string study_uid = study_uids_.extract(study_uids_.begin()).value();
+      const Result<std::vector<PacsImage>> images = list_study_images(send_query, study_uid, modalities_);
+      check_search("study " + study_uid, images.is_ok() ? Status() : images.get_error());
+      for (const PacsImage& image : images.is_ok() ? *images : std::vector<PacsImage>()) {
+        const std::string name = format_image_name(image.uids);
+        if (!listed_names_.insert(name).second) {
+          continue;
+        }
+        if (existing_names_.contains(format_text_cell(name))) {
+          scorer_.record_row(name, StudyRow());
+        } else {
+          images_.push_back(image);
+        }
+      }
+    }
+    return !images_.empty() && scorer_.is_running();
+  }
+
+  void check_search(const std::string& subject, const Status& status) {
+    if (!status.is_ok() && scorer_.is_running()) {
+      ++failed_search_count_;
+      scorer_.print_error(subject, status.get_error());
+    }
+  }
+
+  void wait_for_window() {
+    if (!window_.contains_time(get_local_time_of_day())) {
+      retriever_.release_association();
+      scorer_.print_error("--hours", {ErrorCode::kUnavailable, "waiting for " + options_.pacs.hours});
+    }
+    while (!window_.contains_time(get_local_time_of_day()) && scorer_.is_running()) {
+      std::this_thread::sleep_for(kPacsRetryDelay);
+    }
+  }
+
+  // Ends the study once the PACS has accepted no association for the outage timeout.
+  Status wait_for_association() {
+    wait_for_window();
+    const TimePoint deadline = std::chrono::steady_clock::now() + from_seconds(options_.outage_timeout_s);
+    Status status =
+        scorer_.is_running() ? retriever_.open_association() : Error{ErrorCode::kUnavailable, "the study has ended"};
+    // An error of the first association is most likely one of the options.
+    while (!status.is_ok() && status.get_error().code == ErrorCode::kUnavailable && has_reached_pacs_ &&
+           scorer_.is_running() && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kPacsRetryDelay);
+      status = retriever_.open_association();
+    }
+    has_reached_pacs_ |= status.is_ok();
+    if (!status.is_ok()) {
+      scorer_.stop_study(status.get_error());
+    }
+    return status;
+  }
+
+  template <typename Value>
+  Result<Value> run_pacs_operation(const std::function<Result<Value>()>& run_operation) {
+    for (size_t attempt_count = 1;; ++attempt_count) {
+      TWINFER_RETURN_IF_ERROR(wait_for_association());
+      Result<Value> result = run_operation();
+      if (result.is_ok() || result.get_error().code != ErrorCode::kUnavailable ||
+          attempt_count == kMaxPacsAttemptCount) {
+        return result;
+      }
+    }
+  }
+
+  const StudyOptions& options_;
+  StudyScorer& scorer_;
+  PacsRetriever& retriever_;
+  const DailyWindow window_;
+  const std::vector<std::string> selectors_;
+  const imaging::TermSet modalities_{options_.pacs.modalities.begin(), options_.pacs.modalities.end()};
+  std::set<std::string> existing_names_;
+
+  std::mutex mutex_;  // Also guards `retriever_`.
+  size_t selector_index_ = 0;
+  std::set<std::string> study_uids_;
+  std::deque<PacsImage> images_;
+  std::set<std::string> listed_names_;
+  size_t failed_search_count_ = 0;
+  TimePoint next_retrieval_time_;
+  bool has_reached_pacs_ = false;
+};
+
+// The gateway may have approved their descriptions since.
+Status remove_unapproved_exclusions(StudyFile& file) {
+  std::vector<StudyRow> rows = file.get_rows();
+  const size_t removed_count = std::erase_if(rows, [](const StudyRow& row) {
+    return row.at("scan").starts_with("pacs:") && imaging::find_unapproved_description({.message = row.at("error")});
+  });
+  return removed_count > 0 ? file.replace_rows(std::move(rows)) : Status();
+}
+
+}  // namespace
+
+Status run_pacs_study(const StudyOptions& options) {
+  const PacsStudyOptions& pacs = options.pacs;
+  if (pacs.study_dates.empty() == pacs.accession_file.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "--pacs needs either --study-dates or --accession-numbers"};
+  }
+  TWINFER_ASSIGN_OR_RETURN(RetrievalOptions retrieval, parse_retrieval_options(pacs));
+  TWINFER_ASSIGN_OR_RETURN(const DailyWindow window,
+                           pacs.hours.empty() ? DailyWindow() : DailyWindow::parse_text(pacs.hours));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<std::string> selectors, pacs.study_dates.empty()
+                                                                   ? read_accession_numbers(pacs.accession_file)
+                                                                   : list_dates(pacs.study_dates));
+  spdlog::set_level(spdlog::level::warn);  // Of the listener.
+  PacsRetriever retriever(std::move(retrieval));
+  TWINFER_RETURN_IF_ERROR(retriever.start_listening());
+  TWINFER_ASSIGN_OR_RETURN(const auto scorer, StudyScorer::start_study(options));
+  TWINFER_RETURN_IF_ERROR(remove_unapproved_exclusions(scorer->get_file()));
+  scorer->start_progress(selectors.size());
+  return PacsStudyRun(options, *scorer, retriever, window, std::move(selectors)).evaluate_images();
+}
+
+}  // namespace twinfer::cli
