@@ -67,6 +67,7 @@ def test_only_the_device_with_another_gamma_is_flagged_also_after_a_crash(site):
     site.gateway.cluster.restart_node("gateway0")
     comparisons = read_statistics(site.gateway)["comparisons"]
     assert {item["device"] for item in comparisons if item["is_shifted"]} == {CHANGED_DEVICE}
+    assert {bool(item["label"]) for item in comparisons if item["is_shifted"]} == {True, False}  # And the brightness.
     assert {(item["device"], sum(item["baseline_scores"])) for item in comparisons} == {
         (CHANGED_DEVICE, SCAN_COUNT),
         (UNCHANGED_DEVICE, SCAN_COUNT),
@@ -87,13 +88,18 @@ def test_csv_has_the_counts_of_the_results_and_no_formula(site):
     scores = [result["scores"]["finding_0"] for result in site.results]
     assert [sum_counts("score", edge) for edge in edges] == list(np.histogram(scores, [*edges, 1])[0])
     assert sum_counts("finding", "positive") == sum(result["findings"]["finding_0"] for result in site.results)
+    brightness_bins = {
+        row["bin"] for row in rows if (row["measure"], row["device"]) == ("brightness", UNCHANGED_DEVICE)
+    }
+    assert brightness_bins == {"0.45", "0.5"}  # The pixels' mean is 127.
     assert "TESTID" not in text and "Testpatient" not in text
 
 
 def test_page_shows_the_flag_and_the_plots(site, browser, tmp_path):
     browser.get(site.gateway.url)
     flags = wait_until(lambda: read_texts(browser, "#drift-flags li"), 60)
-    assert all(flag.startswith(f"{CHANGED_DEVICE}, PA: the scores of finding_") for flag in flags)
+    assert all(flag.startswith(f"{CHANGED_DEVICE}, PA: ") for flag in flags)
+    assert "the images' brightness differs" in flags[-1]
     assert CHANGED_DEVICE in browser.find_element(By.ID, "statistics-source").get_attribute("value")
     for selector in ("#score-plot rect.primary", "#score-plot rect.secondary", "#positive-plot rect"):
         assert read_texts(browser, selector)

@@ -78,12 +78,19 @@ def main() -> None:
         encode_dataset(create_image_dataset(generator.integers(0, 256, (32, 32)), 8, PatientID=str(index)))
         for index in range(round(options.rate * options.duration_s))
     ]
-    with tempfile.TemporaryDirectory() as name, socketserver.ThreadingTCPServer(("127.0.0.1", 0), MllpHandler) as server:
+    with (
+        tempfile.TemporaryDirectory() as name,
+        socketserver.ThreadingTCPServer(("127.0.0.1", 0), MllpHandler) as server,
+    ):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         orthanc = Orthanc(directory := Path(name))
         compile_model(options.binary, directory)
         settings = [f"dicom.reports.address=127.0.0.1:{orthanc.dicom_port}", "dicom.reports.ae_title=ORTHANC"]
-        settings += ["dicom.model=linear", "dicom.reports.outputs=[]", f"hl7.address=127.0.0.1:{server.server_address[1]}"]
+        settings += [
+            "dicom.model=linear",
+            "dicom.reports.outputs=[]",
+            f"hl7.address=127.0.0.1:{server.server_address[1]}",
+        ]
         settings.append(f"hl7.max_connection_count={options.connections}")
         with (
             orthanc.run_process(1, SyncStorageArea=False, DicomThreadsCount=options.connections + 2),

@@ -79,6 +79,7 @@ struct RequestRecord {
   // Equal for the requests of one patient, study and model, whose results share a series. Empty before spool format 5.
   std::string series_key;
   ScanSource source;
+  std::optional<uint32_t> brightness_bin;  // See compute_brightness_bin(). Absent before spool format 5.
 
   RequestState state = RequestState::kPending;
   WallTime end_time;

@@ -55,6 +55,9 @@ void add_label_counts(const RequestRecord& record, wire::StatisticsGroup& group)
       set_single_count(size_t(bin_index), kScoreBinCount, *label.mutable_score_counts(), !record.is_out_of_range);
     }
   }
+  // A change of a device's processing moves this long before it moves a robust model's scores.
+  set_single_count(std::min<size_t>(record.brightness_bin.value_or(0), kScoreBinCount - 1), kScoreBinCount,
+                   *group.add_labels()->mutable_score_counts(), record.brightness_bin.has_value());
 }
 
 }  // namespace
@@ -68,6 +71,24 @@ const std::vector<double>& get_score_edges() {
     return edges;
   }();
   return kEdges;
+}
+
+std::vector<double> list_brightness_edges() {
+  std::vector<double> edges;
+  for (size_t index = 1; index < kScoreBinCount; ++index) {
+    edges.push_back(double(index) / kScoreBinCount);
+  }
+  return edges;
+}
+
+uint32_t compute_brightness_bin(const model::Manifest& manifest, std::span<const uint32_t> input) {
+  const auto& range = std::get<model::Input>(manifest.program.nodes[0].operation);
+  uint64_t sum = 0;
+  for (const uint32_t value : input) {
+    sum += value - uint32_t(range.minimum);
+  }
+  const uint64_t max_sum = input.size() * uint64_t(int64_t{range.maximum} - range.minimum);
+  return uint32_t(sum * kScoreBinCount / (max_sum + 1));
 }
 
 uint32_t get_day_number(WallTime time) {

@@ -20,6 +20,9 @@ inline constexpr std::array kTurnaroundEdgesS = {10, 30, 60, 120, 300, 600, 1800
 
 // The lower bounds of all bins but the first.
 const std::vector<double>& get_score_edges();
+// The same for the mean of a model's input, as a fraction of its range. It has kScoreBinCount equal bins.
+std::vector<double> list_brightness_edges();
+uint32_t compute_brightness_bin(const model::Manifest& manifest, std::span<const uint32_t> input);
 // Days since 1970, in UTC.
 uint32_t get_day_number(WallTime time);
 ScanSource get_scan_source(const wire::ImageIdentifiers& image);

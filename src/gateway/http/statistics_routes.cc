@@ -75,7 +75,9 @@ std::string format_statistics_csv(const Json& groups) {
     add_lines("", "turnaround_s", group.at("turnaround"), kTurnaroundEdgesS);
     for (const auto& label : group.at("labels").items()) {
       add_lines(label.key(), "finding", label.value().at("findings"), {});
-      add_lines(label.key(), "score", label.value().at("scores"), get_score_edges());
+      const bool is_brightness = label.key().empty();
+      add_lines(label.key(), is_brightness ? "brightness" : "score", label.value().at("scores"),
+                is_brightness ? list_brightness_edges() : get_score_edges());
     }
   }
   return text;
@@ -128,6 +130,7 @@ Result<HttpResponse> describe_statistics(const RouteContext& context, HttpReques
   }
   Json statistics = {{"today", format_day(today)},
                      {"score_edges", get_score_edges()},
+                     {"brightness_edges", list_brightness_edges()},
                      {"turnaround_edges_s", kTurnaroundEdgesS},
                      {"groups", std::move(descriptions)}};
   statistics.update(describe_flags(groups, today));

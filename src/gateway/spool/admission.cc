@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/core/input_codec.h"
+#include "gateway/core/statistics.h"
 #include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
@@ -67,6 +68,7 @@ RequestContents create_contents(const NewRequest& request) {
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
   stored.mutable_site_thresholds()->insert(request.site_thresholds.begin(), request.site_thresholds.end());
   stored.set_series_key(record.series_key);
+  stored.set_brightness_bin(compute_brightness_bin(record.version->manifest, request.input));
   for (const DeliveryRoute& route : request.delivery_context.empty() ? std::vector<DeliveryRoute>() : request.routes) {
     wire::Delivery& delivery =
         route.is_selected ? *stored.add_deliveries() : contents.unselected_deliveries.emplace_back();

@@ -441,6 +441,7 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
       .input_checksum = stored->input_checksum(),
       .series_key = stored->series_key(),
       .source = get_scan_source(stored->origin().identifiers()),
+      .brightness_bin = stored->has_brightness_bin() ? std::optional(stored->brightness_bin()) : std::nullopt,
       .state = RequestState(stored->state()),
       .end_time = WallTime(WallTime::duration(stored->end_time_us())),
       .logits_fixed_point = get_logits(*stored),

@@ -11,6 +11,7 @@ let statisticsTime = -Infinity;
 const sumCounts = (counts) => counts.reduce((sum, count) => sum + count, 0);
 const formatDevice = (item) => `${item.device || "Unnamed device"}${item.view ? `, ${item.view}` : ""}`;
 const formatVersion = (item) => `${item.model} ${item.model_version.slice(0, 8)}`;
+const formatMeasure = (item) => (item.label ? `the score of ${item.label}` : "the images' brightness");
 const formatSource = (item) => `${formatVersion(item)}: ${formatDevice(item)}`;
 
 // `series` has a class name and a value or null for each column. `getName(index)` is a column's text on the axis.
@@ -33,8 +34,8 @@ function drawColumns(id, series, getName) {
 // Keeps the selection if it is still among `names`.
 function fillSelection(id, names, defaultName) {
   const select = getElement(id);
-  const previous = select.value;
-  showList(id, [...new Set(names)], (name) => new Option(name, name));
+  const previous = select.length > 0 ? select.value : null;
+  showList(id, [...new Set(names)], (name) => new Option(name || "(image brightness)", name));
   select.value = names.includes(previous) ? previous : (defaultName ?? names[0] ?? "");
   return select.value;
 }
@@ -50,9 +51,9 @@ function drawStatistics() {
   const comparison = statistics.comparisons.find((item) => formatSource(item) === source && item.label === label);
   const [baseline, recent] = ["baseline_scores", "recent_scores"].map((key) => comparison?.[key] ?? [0, ...statistics.score_edges].fill(0));
   const getPercentages = (counts) => counts.map((count) => (100 * count) / (sumCounts(counts) || 1));
-  const getScoreName = (index) => `≥ ${+statistics.score_edges[index - 1].toPrecision(4)}`;
+  const getScoreName = (index) => `≥ ${+statistics[label ? "score_edges" : "brightness_edges"][index - 1].toPrecision(4)}`;
   drawColumns("score-plot", [["secondary", getPercentages(baseline)], ["primary", getPercentages(recent)]], getScoreName);
-  getElement("score-counts").textContent = `${sumCounts(baseline)} and ${sumCounts(recent)} scans`;
+  getElement("score-counts").textContent = `(${sumCounts(baseline)} and ${sumCounts(recent)} scans)`;
 
   const days = Array.from({ length: STATISTICS_DAY_COUNT }, (_, index) =>
     new Date(Date.parse(statistics.today) - (STATISTICS_DAY_COUNT - 1 - index) * DAY_MS).toISOString().slice(0, 10),
@@ -71,7 +72,7 @@ function drawStatistics() {
 function showDriftFlags() {
   const shifts = statistics.comparisons.filter((comparison) => comparison.is_shifted);
   const flags = [
-    ...shifts.map((shift) => `${formatDevice(shift)}: the scores of ${shift.label} (${formatVersion(shift)}) differ from the baseline`),
+    ...shifts.map((shift) => `${formatDevice(shift)}: ${formatMeasure(shift)} differs from its baseline (${formatVersion(shift)})`),
     ...statistics.silent_devices.map((device) => `${formatDevice(device)}: no image since ${device.last_day}`),
   ];
   showList("drift-flags", flags, (text) => createElement("li", "error", text));
