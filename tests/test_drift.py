@@ -59,7 +59,8 @@ def site(run_twinfer, start_cluster, tmp_path_factory):
         with ThreadPoolExecutor(8) as executor:
             results = list(executor.map(score_scan, scans))
         wait_until(lambda: count_scored_scans(gateway) == 4 * SCAN_COUNT, 120)
-        yield types.SimpleNamespace(gateway=gateway, results=results[:SCAN_COUNT])
+        pixel_arrays = [scan.pixel_array for scan in scans[:SCAN_COUNT]]
+        yield types.SimpleNamespace(gateway=gateway, results=results[:SCAN_COUNT], pixel_arrays=pixel_arrays)
 
 
 def test_only_the_device_with_another_gamma_is_flagged_also_after_a_crash(site):
@@ -80,18 +81,19 @@ def test_csv_has_the_counts_of_the_results_and_no_formula(site):
     rows = list(csv.DictReader(io.StringIO(text, newline=""), strict=True))
     assert {row["device"] for row in rows} == {UNCHANGED_DEVICE, f"'{CHANGED_DEVICE}"}
 
-    def sum_counts(measure, name):
-        key = (UNCHANGED_DEVICE, "0", "PA", "finding_0", measure, str(name))
+    def sum_counts(measure, name, label="finding_0"):
+        key = (UNCHANGED_DEVICE, "0", "PA", label, measure, str(name))
         columns = ("device", "is_backfill", "view", "label", "measure", "bin")
         return sum(int(row["count"]) for row in rows if tuple(map(row.get, columns)) == key)
 
     scores = [result["scores"]["finding_0"] for result in site.results]
     assert [sum_counts("score", edge) for edge in edges] == list(np.histogram(scores, [*edges, 1])[0])
     assert sum_counts("finding", "positive") == sum(result["findings"]["finding_0"] for result in site.results)
-    brightness_bins = {
-        row["bin"] for row in rows if (row["measure"], row["device"]) == ("brightness", UNCHANGED_DEVICE)
-    }
-    assert brightness_bins == {"0.45", "0.5"}  # The pixels' mean is 127.
+    # The gateway stretches an image without a window to the whole range.
+    means = [(pixels.mean() - pixels.min()) / np.ptp(pixels) for pixels in site.pixel_arrays]
+    edges = [0, *read_statistics(site.gateway)["brightness_edges"]]
+    counts = [sum_counts("brightness", edge, "") for edge in edges]
+    assert np.abs(counts - np.histogram(means, [*edges, 1])[0]).sum() <= 4  # It also rounds them.
     assert "TESTID" not in text and "Testpatient" not in text
 
 
