@@ -68,7 +68,7 @@ struct Schedule {
 // Steps are joined up to this size. One step's message can have up to 340 kB.
 inline constexpr size_t kMaxJoinedMessageBytes = size_t{128} << 10;
 // The digests of at most this many panels are in progress at once.
-inline constexpr size_t kMaxOpenPanelCount = 8;
+inline constexpr size_t kMaxOpenPanelCount = 16;
 inline constexpr size_t kMaxAccumulatedPolynomialCount = 8;
 
 // Both fail quickly if there would be too many steps.

@@ -3,6 +3,11 @@
 #include "supply/supplied_model.h"
 
 namespace twinfer::server {
+namespace {
+
+constexpr uint64_t kMaxWeightCreditBytes = uint64_t{64} << 20;
+
+}  // namespace
 
 pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
   pipeline::Options options;
@@ -10,6 +15,10 @@ pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
   options.tiling = config.overlaps.tiling;
   options.interleaving = config.overlaps.interleaving;
   options.tile_element_count = static_cast<uint32_t>(config.tile_element_count);
+  // A window is granted again one round trip after it is consumed, so a fast link needs two round trips of bytes.
+  const LinkProfile& link = config.node.cluster.link;
+  options.weight_credit_bytes = static_cast<uint32_t>(std::clamp<uint64_t>(
+      uint64_t{2} * link.round_trip_ms * link.bandwidth_mbit_s * 1000 / 8, options.weight_credit_bytes, kMaxWeightCreditBytes));
   return options;
 }
 

@@ -26,6 +26,17 @@ model::ModelShare create_share(model::Program program) {
   return share;
 }
 
+TEST(PipelineOptionsTest, AJobsCreditWindowCoversTwoRoundTripsWithinItsLimits) {
+  const auto get_window_bytes = [](const LinkProfile& link) {
+    config::ServerConfig config;
+    config.node.cluster.link = link;
+    return get_pipeline_options(config).weight_credit_bytes;
+  };
+  EXPECT_EQ(get_window_bytes({}), 8U << 20);
+  EXPECT_EQ(get_window_bytes({.bandwidth_mbit_s = 5000}), 37'500'000U);
+  EXPECT_EQ(get_window_bytes(kMaxLinkProfile), 64U << 20);
+}
+
 // `count` nodes of `operation` in a chain, and a pool that takes one pixel.
 model::Program create_chain(ring::Shape shape, const model::Operation& operation, uint32_t count,
                             uint32_t input_count = 1) {

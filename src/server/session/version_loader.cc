@@ -154,40 +154,50 @@ void VersionLoader::load_version(const model_store::StoredModel& stored, Session
   version.weight_reservation = memory_.reserve_on_both(stored.loaded_bytes);
   load_session_model(session_, version_id,
                      lifetime_.bind_callback([this, version_id, &version](Result<SessionModel> model) {
-                       if (!model.is_ok()) {
-                         record_load_failure(version, model.get_error());
-                         return;
-                       }
-                       version.loaded_model = *std::move(model);
-                       wire::PeerMessage message;
-                       message.set_version_id_to_load(version_id.to_bytes());
-                       session_.link.send_control_message(message);
+                       version.own_load = std::move(model);
+                       finish_load(version_id, version);
+                       session_.request_update();
                      }));
-}
-
-void VersionLoader::record_load_failure(SessionVersion& version, Error error) {
-  version.is_loading = false;
-  version.weight_reservation = {};
-  version.load_error = std::move(error);
-  version.next_load_time = session_.server.loop.get_time() + kLoadRetryDelay;
+  wire::PeerMessage message;
+  message.set_version_id_to_load(version_id.to_bytes());
+  session_.link.send_control_message(message);
 }
 
 Status VersionLoader::handle_version_outcome(const wire::PeerOutcome& outcome) {
   TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(outcome.id()));
   const auto entry = versions_.find(version_id);
-  auto model = entry == versions_.end() ? nullptr : std::move(entry->second.loaded_model);
-  if (!model) {
+  if (entry == versions_.end() || !entry->second.is_loading || entry->second.follower_load) {
     return make_error(ErrorCode::kProtocolViolation, "unexpected load of model version {}", version_id.to_hex());
   }
-  SessionVersion& version = entry->second;
+  entry->second.follower_load = outcome.has_error() ? Status(decode_error(outcome.error())) : Status();
+  finish_load(version_id, entry->second);
+  return {};
+}
+
+void VersionLoader::finish_load(ModelVersionId version_id, SessionVersion& version) {
+  if (!version.own_load || !version.follower_load) {
+    return;
+  }
+  Result<SessionModel> model = *std::exchange(version.own_load, std::nullopt);
+  const Status follower_status = *std::exchange(version.follower_load, std::nullopt);
   version.is_loading = false;
   version.load_error.reset();
-  if (outcome.has_error()) {
-    record_load_failure(version, decode_error(outcome.error()));
-  } else {
-    version.pool = std::make_unique<VersionPool>(session_, std::move(model), memory_, selector_);
+  if (model.is_ok() && follower_status.is_ok()) {
+    version.pool = std::make_unique<VersionPool>(session_, *std::move(model), memory_, selector_);
+    return;
   }
-  return {};
+  if (follower_status.is_ok()) {
+    send_unload(version_id);
+  }
+  version.weight_reservation = {};
+  version.load_error = model.is_ok() ? follower_status.get_error() : model.get_error();
+  version.next_load_time = session_.server.loop.get_time() + kLoadRetryDelay;
+}
+
+void VersionLoader::send_unload(ModelVersionId version_id) {
+  wire::PeerMessage message;
+  message.set_version_id_to_unload(version_id.to_bytes());
+  session_.link.send_control_message(message);
 }
 
 void VersionLoader::unload_version(ModelVersionId version_id, SessionVersion& version) {
@@ -195,9 +205,7 @@ void VersionLoader::unload_version(ModelVersionId version_id, SessionVersion& ve
   version.pool.reset();
   version.weight_reservation = {};
   on_unloaded_(version_id);
-  wire::PeerMessage message;
-  message.set_version_id_to_unload(version_id.to_bytes());
-  session_.link.send_control_message(message);
+  send_unload(version_id);
 }
 
 void VersionLoader::evict_version(ModelVersionId version_id) {

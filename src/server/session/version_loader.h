@@ -17,7 +17,9 @@ struct SessionVersion {
   std::unique_ptr<VersionPool> pool;             // Null unless both servers have loaded the version.
 
   // Of VersionLoader.
-  SessionModel loaded_model;  // While the follower is loading it too.
+  // Both servers load at once. Each result is kept until the other arrives.
+  std::optional<Result<SessionModel>> own_load;
+  std::optional<Status> follower_load;
   bool is_loading = false;
   std::optional<Error> load_error;
   TimePoint next_load_time;
@@ -70,7 +72,8 @@ class VersionLoader {
   bool fits_beside_active_versions(const model_store::StoredModel& model) const;
   bool may_prefill(const SessionVersion& version, const model_store::StoredModel& model, size_t available_bytes) const;
   void load_version(const model_store::StoredModel& stored, SessionVersion& version);
-  void record_load_failure(SessionVersion& version, Error error);
+  void finish_load(ModelVersionId version_id, SessionVersion& version);
+  void send_unload(ModelVersionId version_id);
   void unload_version(ModelVersionId version_id, SessionVersion& version);
 
   const SessionContext& session_;
