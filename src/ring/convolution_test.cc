@@ -190,6 +190,12 @@ TEST(SplitOutputTest, GivesFourCoresWorkOnTheDeepestLayer) {
   EXPECT_GE(split_output(testing::create_square_shape(7, 512, 512, 3, 1)).size(), 4);
 }
 
+TEST(SplitOutputTest, ALayerWithManyWeightsStartsWithItsFirstRows) {
+  for (const OutputRegion& region : split_output(testing::create_square_shape(14, 1024, 256, 1, 1))) {
+    EXPECT_LE(region.rows.get_size(), 4);
+  }
+}
+
 TEST(GetInputRowsTest, ExcludesThePadding) {
   const WindowAxis axis{.size = 3, .stride = 2, .dilation = 2, .pad_begin = 2};
   EXPECT_EQ(get_input_rows(axis, 9, {0, 1}), (Range{0, 3}));

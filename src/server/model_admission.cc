@@ -17,8 +17,9 @@ pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
   options.tile_element_count = static_cast<uint32_t>(config.tile_element_count);
   // A window is granted again one round trip after it is consumed, so a fast link needs two round trips of bytes.
   const LinkProfile& link = config.node.cluster.link;
-  options.weight_credit_bytes = static_cast<uint32_t>(std::clamp<uint64_t>(
-      uint64_t{2} * link.round_trip_ms * link.bandwidth_mbit_s * 1000 / 8, options.weight_credit_bytes, kMaxWeightCreditBytes));
+  options.weight_credit_bytes =
+      static_cast<uint32_t>(std::clamp<uint64_t>(uint64_t{2} * link.round_trip_ms * link.bandwidth_mbit_s * 1000 / 8,
+                                                 options.weight_credit_bytes, kMaxWeightCreditBytes));
   return options;
 }
 

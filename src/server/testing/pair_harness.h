@@ -83,7 +83,9 @@ class PairHarness {
   Server& get_server(Party party) { return *get_process(party).server; }
   MemoryLedger& get_ledger(Party party) { return *ledgers_[get_party_index(party)]; }
 
-  model_store::testing::SimulatedModelDisk& get_model_disk(Party party) { return *model_disks_[get_party_index(party)]; }
+  model_store::testing::SimulatedModelDisk& get_model_disk(Party party) {
+    return *model_disks_[get_party_index(party)];
+  }
   model_store::testing::SimulatedModelDisk& get_failed_check_directory(Party party) {
     return *failed_check_directories_[get_party_index(party)];
   }
