@@ -29,7 +29,7 @@ over GF(2):
 | `ferret_b9` | 175.1 | 164.7 | **144.0** | 150.7 |
 
 We later ran the generic estimator, `Code_estimators` at 969ef60 with the overflow fix that emp-ot documents, for the two smallest
-sets. Each figure equals emp-ot's:
+sets. Each figure equals emp-ot's. AGB 2.0 did not finish in 35 minutes, so the two further variants of regular ISD did not start:
 
 | Set | Gauss | Statistical decoding | SD-ISD | BJMM | Hybrid | Regular ISD: permutations |
 |---|---|---|---|---|---|---|
@@ -58,6 +58,26 @@ on 5 Gbit/s take `ferret_b9` on that machine.
 
 The choice maximises scans per second, and not the bill: 13 MB more each way cost more than the saved CPU time at usual prices.
 `lpn_table_mib` overrides it.
+
+### Four tables overstate `ferret_b10`
+
+With [the later kernels](ot-roofline.md) on an idle Zen 3 VM, in ns per OT. Medians of three runs:
+
+| | `ferret_b12` | `ferret_b11` | `ferret_b10` | `ferret_b9` |
+|---|---|---|---|---|
+| Whole extensions, 2 servers of 14 threads | 36 | 18.8 | 13.4 | 12.0 |
+| The measurement at the start, 14 threads: **4 tables** | 35 | 30 | 18.2 | 11.0 |
+| 2 tables | 28 | 17.2 | 9.7 | 9.2 |
+| 1 table | 22 | 13.3 | 9.8 | 8.7 |
+| Whole extensions, 6 servers of 4 threads | | 34 | 17.6 | 11.2 |
+| The measurement at the start, 4 threads: **4 tables** | 28 | 26 | 18.4 | 8.8 |
+| 2 tables | 23 | 16.7 | 8.3 | 6.5 |
+| 1 table | 17 | 10.0 | 6.8 | 6.2 |
+
+Both sizes of pair take `ferret_b9` there. For three small pairs on one host, four tables predict the extensions well, and that choice is the
+fastest. For the large pair they overstate `ferret_b10`, which by the extensions' times would cost 2 to 6% of the rate and save a tenth
+of the bytes (formula). Two tables would find that, but would also give it to the small pairs, where it costs about a fifth (formula). So four stay. No
+saturated pair was run with each set. A server cannot see its future neighbours at its start; only switching between bundles would solve that.
 
 ## Codes that lost
 

@@ -51,7 +51,7 @@ Zen 3 VM (family 25), as medians of six runs. With 28 threads, each has a busy s
 
 | Change | Own gain, by counting |
 |---|---|
-| Order J | Timed above: 18% on 28 threads |
+| Order J | 18% on 28 threads, timed in the prototype |
 | COTs are stored as `s(x)`. The published hash `AES(s(x)) ^ s(x)` then needs no `s` per pad, and a tree node one `s` after AES instead of two values across it | 1.5 AVX2 instructions per OT in the hash, and half of the trees' spills |
 | A tree step runs for all four trees of a cache line. With AVX2, each line was written in two passes over the whole tree | Half of the trees' traffic between L1 and L2 |
 | Pads are packed within lanes, which transposes each four rows | 2.5 permutations across lanes per 8 OTs |
@@ -63,6 +63,41 @@ Zen 3 VM (family 25), as medians of six runs. With 28 threads, each has a busy s
 The root offsets were public and random already. They exist so that a receiver that has made all base COTs equal cannot repeat pads.
 The sender draws the key after the bootstrap, so the receiver still cannot predict them. The change of basis is linear and
 invertible, so trees and pads have exactly the former distribution; the reference sender applies the published hash to `x`.
+
+## Measured
+
+`ot_benchmark` on an idle Zen 3 VM (family 25), in ns per OT and server. The former kernels (`c1301345`) and those with all changes above
+(`f34a08bc`) alternated three times. Medians and ranges:
+
+| Set | 1 thread: before | After | 2 servers of 14: before | After | 6 servers of 4: before | After |
+|---|---|---|---|---|---|---|
+| `ferret_b9` | 9.0 (8.8 to 9.1) | 7.6 (7.3 to 7.7) | 14.0 (13.5 to 14.6) | 12.0 (12.0 to 12.1) | 13.2 (12.9 to 13.5) | 11.2 (11.0 to 12.5) |
+| `ferret_b10` | 9.5 (9.4 to 9.7) | 8.5 (7.8 to 8.8) | 14.5 (13.6 to 14.6) | 13.4 (13.3 to 13.5) | 17.3 (15.7 to 17.7) | 17.6 (14.4 to 17.8) |
+| `ferret_b11` | 12.3 (11.1 to 12.5) | 11.0 (10.0 to 11.8) | 18.5 (18.3 to 19.3) | 18.8 (17.9 to 18.9) | 32 (30 to 41) | 34 (31 to 42) |
+| `ferret_b12` | 16.7 (16.1 to 17.5) | 16.1 (15.7 to 20.1) | 35 (33 to 38) | 36 (35 to 42) | | |
+
+So `ferret_b9` gains 14 to 16%, which is less than the prototype promised, and a table that misses L3 gains nothing. The same runs timed
+where each row's ten prefetches go. `bench/ot/` of `f34a08bc` has the scripts.
+
+| Taps prefetched in the hash; in the gathers | `ferret_b9`: 1 thread | 2 of 14 | 6 of 4 | `ferret_b10`: 2 of 14 |
+|---|---|---|---|---|
+| 10; 0, as in the table above | 7.5 | 11.9 | 11.3 | 13.5 |
+| **6; 4** | 7.5 | 12.2 | 10.8 | 12.6 (12.5 to 12.9) |
+| 0; 10 | 8.1 | 12.8 | 11.6 | 13.3 |
+| 7; 0 | 7.5 | 11.9 | 11.6 | 14.2 |
+| 4; 0 | 7.7 | 12.0 | 12.3 | 14.4 |
+| None | 8.1 | 12.6 | 14.1 | 15.0 |
+| 10; 0, non-temporal | 7.6 | 11.8 | 12.0 | 13.0 |
+| 10; 0, steps of 32 rows | 7.6 | 12.4 | 11.7 | 13.2 |
+| 10; 0, steps of 8 rows | 7.1 | 11.7 | 11.1 | 13.1 |
+
+- Runs of one variant differ by up to 1 ns. The product takes 6 and 4, with which `ferret_b10` on 28 threads is faster than `ferret_b9` was.
+  Steps of 8 rows may gain 2 to 5% more with AVX2. They were not timed with that split or with the large tables.
+- On the loaded Intel machine, with AVX-512 and one thread, 6 and 4 took 6.5 to 7.2 ns, and the former kernel 6.7 to 8.7: no clear gain.
+  There the gathers alone take over 4 ns. With AVX2 it was 7.9 to 8.4 against 8.9 to 11.0. Non-temporal prefetches took 23 ns there.
+- **What remains.** On a busy Zen 3 core, 12 ns are 1.85 times the roofline of 6.5, and 1.2 times the prototype's best order, which
+  has no check, no corrections at the receiver and no key schedules. The gathers and the arithmetic add up rather than overlap. Only fewer
+  rows gain much more: [carry networks](carry-networks.md) remove a quarter. Not tried: the next group's trees between the steps.
 
 ### What went wrong
 
