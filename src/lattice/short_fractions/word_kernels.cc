@@ -27,7 +27,7 @@ constexpr size_t kBlockVectorCount = kVectorSize == kLaneCount ? 2 : 1;
 constexpr size_t kBlockTermCount = 128;
 
 // Up to this many bits, AVX2 multiplies the high parts of words in 16-bit lanes.
-constexpr unsigned kSplitProductBits = 48;
+[[maybe_unused]] constexpr unsigned kSplitProductBits = 48;
 
 // Calls `visit` with the width of the fastest multiplication that has `product_bits`.
 template <typename Visitor>
