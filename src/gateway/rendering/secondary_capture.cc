@@ -33,9 +33,8 @@ Status write_pixels(const imaging::Image& picture, DcmItem& dataset) {
                                    {DCM_PixelRepresentation, 0}}) {
     TWINFER_CHECK(dataset.putAndInsertUint16(tag, Uint16(value)).good());
   }
-  TWINFER_RETURN_IF_ERROR(put_strings(dataset, {{DCM_PhotometricInterpretation, "RGB"},
-                                                {DCM_LossyImageCompression, "01"},
-                                                {DCM_LossyImageCompressionMethod, "ISO_14495_1"}}));
+  TWINFER_RETURN_IF_ERROR(
+      put_strings(dataset, {{DCM_PhotometricInterpretation, "RGB"}, {DCM_LossyImageCompression, "01"}}));
   TWINFER_CHECK(dataset.putAndInsertUint8Array(DCM_PixelData, picture.samples.data(), picture.samples.size()).good());
   return {};
 }
@@ -51,7 +50,7 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
   const char* title = record.state == RequestState::kSucceeded ? "Model overlay" : "Model failure";
-  const ResultInstance overlay = derive_overlay_instance(subject.identity);
+  const ResultInstance overlay = derive_overlay_instance(subject.identity, subject.series_identity);
   const bool has_orientation = imaging::parse_patient_orientation(source.patient_orientation).has_value();
   TWINFER_RETURN_IF_ERROR(
       put_strings(*dataset, {{DCM_SOPClassUID, overlay.sop_class_uid},

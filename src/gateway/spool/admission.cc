@@ -60,11 +60,19 @@ RequestContents create_contents(const NewRequest& request) {
   stored.set_instance_digest(request.resend_key.instance_digest);
   stored.set_rendering(request.resend_key.rendering);
   stored.set_input_digest(compute_input_digest(request.resend_key.instance_digest, request.input));
-  stored.set_preview_digest(compute_preview_digest(request.preview));
+  stored.set_preview_sample_digest(request.preview_digests.sample_digest);
   stored.set_message_id(request.receipt ? request.receipt->message_id : 0);
   *stored.mutable_origin() = request.origin;
   stored.set_input_checksum(compute_input_checksum(request.input));
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
+  stored.mutable_site_thresholds()->insert(request.site_thresholds.begin(), request.site_thresholds.end());
+  stored.set_series_key(record.series_key);
+  for (const DeliveryRoute& route : request.delivery_context.empty() ? std::vector<DeliveryRoute>() : request.routes) {
+    wire::Delivery& delivery =
+        route.is_selected ? *stored.add_deliveries() : contents.unselected_deliveries.emplace_back();
+    delivery.set_destination(route.destination);
+    delivery.set_needs_preview(needs_overlay(route.overlay_policy, record.version->manifest));
+  }
   return contents;
 }
 
@@ -147,10 +155,12 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
       double(used_bytes) + double(transaction.get_connection().read_available_bytes().value_or(UINT64_MAX));
   const auto priority = Priority(contents.stored.priority());
   const double limit_bytes = std::min(double(option_bytes), volume_bytes) * kCapacityFractions[size_t(priority)];
-  int64_t free_bytes = int64_t(limit_bytes) - used_bytes -
-                       int64_t(is_result_budget ? kRowOverheadBytes + get_result_bytes(contents.version)
-                                                : contents.encoded_input.size() + contents.delivery_context.size() +
-                                                      contents.preview.size());
+  int64_t free_bytes =
+      int64_t(limit_bytes) - used_bytes -
+      int64_t(is_result_budget ? kRowOverheadBytes + get_result_bytes(contents.version)
+                               : contents.encoded_input.size() +
+                                     contents.delivery_context.size() * size_t(contents.stored.deliveries_size()) +
+                                     contents.preview.size());
   const QueueKey own_key = get_queue_key(transaction, contents.stored);
   int64_t version_bytes = 0;
   int64_t sender_bytes = 0;
@@ -217,13 +227,16 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
                                   std::span<RequestRow> rows, uint64_t acceptor_token) {
   Transaction& transaction = attempt.transaction;
   TWINFER_RETURN_IF_ERROR(attempt.check_erasure());
-  const bool needs_report = !request.delivery_context.empty();
-  const SubmissionEvent event = {attempt.create_event(request.resend_key),
-                                 request.record.priority,
-                                 needs_report,
-                                 needs_report && is_rejected_image(transaction, attempt.get_image()),
-                                 needs_report ? find_replay_cause(transaction, attempt.get_image()) : std::nullopt,
-                                 may_precede_refusal(attempt, request)};
+  const bool may_get_report = !request.delivery_context.empty();
+  SubmissionEvent event = {attempt.create_event(request.resend_key),
+                           request.record.priority,
+                           !contents.stored.deliveries().empty(),
+                           may_get_report && is_rejected_image(transaction, attempt.get_image()),
+                           may_get_report ? find_replay_cause(transaction, attempt.get_image()) : std::nullopt,
+                           may_precede_refusal(attempt, request)};
+  for (const wire::Delivery& delivery : contents.stored.deliveries()) {
+    event.destinations.insert(delivery.destination());
+  }
   const Decision decision = reconcile_rows(transaction, event, rows, &contents, [&]() -> Status {
     TWINFER_RETURN_IF_ERROR(check_budget(attempt, contents, /*is_result_budget=*/false));
     return check_budget(attempt, contents, /*is_result_budget=*/true);
@@ -234,7 +247,9 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, row.id, row.stored));
     return Acceptance{std::move(record), true};
   }
-  if (contents.hold_cause) {
+  if (contents.stored.deliveries().empty()) {
+    contents.delivery_context.clear();
+  } else if (contents.hold_cause) {
     spdlog::warn("the report of request {} is held: {}", request.record.id.to_hex(), get_name(*contents.hold_cause));
   }
   contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
@@ -292,7 +307,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   for (const NewRequest& request : requests) {
     contents.push_back(request.status.is_ok() ? create_contents(request) : RequestContents());
     if (const wire::SpooledRequest& stored = contents.back().stored; request.status.is_ok()) {
-      inputs[stored.version_id()] = {stored.input_digest(), stored.preview_digest()};
+      inputs[stored.version_id()] = {stored.input_digest(), request.preview_digests};
     }
   }
   std::map<std::shared_ptr<const model::ModelVersion>, std::string> missing_versions;
@@ -332,8 +347,8 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
     for (const auto& [version, instance_digest] : std::exchange(missing_versions, {})) {
       TWINFER_ASSIGN_OR_RETURN(const ImageInspection inspection, requests.front().inspect_image(version->manifest));
       inputs[version->id.to_bytes()] = {
-          inspection.input ? compute_input_digest(instance_digest, *inspection.input) : "",
-          compute_preview_digest(inspection.preview), inspection.is_ineligible};
+          inspection.input ? compute_input_digest(instance_digest, *inspection.input) : "", inspection.preview_digests,
+          inspection.is_ineligible};
     }
     TWINFER_RETURN_IF_ERROR(
         database_.run_concurrent(list_lock_subjects(requests.front(), identity), attempt_admission));

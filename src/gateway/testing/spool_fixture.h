@@ -32,7 +32,8 @@ class SpoolFixture : public ::testing::Test {
     options_ = {.data_directory = directory_, .clock = [this] { return database_time_.load(); }};
     if (const char* url = std::getenv("TWINFER_TEST_DATABASE_URL")) {
       const std::string schema = "test_" + RequestId::generate(get_system_random()).to_hex();
-      options_.database_url = fmt::format("{}?options=-csearch_path%3D{}", url, schema);
+      const char separator = std::string_view(url).find('?') == std::string_view::npos ? '?' : '&';
+      options_.database_url = fmt::format("{}{}options=-csearch_path%3D{}", url, separator, schema);
       options_.key_file = directory_ / "shared.key";
       TWINFER_CHECK(SpoolKey::create_file(options_.key_file).is_ok());
       const auto connection = *open_spool_connection(options_);
@@ -56,16 +57,19 @@ class SpoolFixture : public ::testing::Test {
     const uint64_t seed = options.input_seed.value_or(std::bit_cast<std::array<uint64_t, 2>>(id.bytes)[0]);
     input_seeds_[id] = seed;
     const auto& version = models_[options.model_index].version;
+    const std::string digest = compute_preview_digest(options.preview);
+    const PreviewDigests digests = {digest, [digest] { return digest; }};
     return {.model_name = "model",
             .record = {.id = id, .version = version, .priority = options.priority, .timeout = request_timeout_},
             .input = model::testing::generate_input(version->manifest.program, seed),
             .preview = options.preview,
+            .preview_digests = digests,
             .sender = options.sender,
             .delivery_context = options.delivery_context,
             .resend_key = compute_resend_key(Interface::kUpload, "model", options.identity, std::nullopt,
                                              model::view_as_bytes(std::to_string(seed))),
-            .inspect_image = [seed, preview = options.preview](const model::Manifest& manifest) {
-              return ImageInspection{model::testing::generate_input(manifest.program, seed), preview};
+            .inspect_image = [seed, digests](const model::Manifest& manifest) {
+              return ImageInspection{model::testing::generate_input(manifest.program, seed), digests};
             }};
   }
 
