@@ -36,13 +36,14 @@ bundle took longer, 17 ms instead of 8 for its first checksums and 56 instead of
 
 ## Changes
 
-Own gains are from those profiles and from `lattice_benchmark` on the Intel CPU, in ms per scan. They are single runs.
+Own gains are from those profiles and from `lattice_benchmark` on the Intel CPU, in ms per scan. Most are single runs.
 
 | Change | Before | After |
 |---|---|---|
 | **AVX2 multiplies products of up to 48 bits in two parts.** `vpmuludq` takes the low 32 bits, and one `vpmaddwd` both 16-bit cross terms of 8 channels. That is 13 operations per 16 products instead of 17, and Intel runs `vpmulld` as two | 137 | 95 |
 | **Tiles are stored in slices of 8 channels.** The pixels of a 512-channel tile were 4 KiB apart, so a Winograd tile's 36 loads shared one cache set. The input transform, AVX2; AVX-512 | 19; 15 | 14; 10 |
 | **The loop that reads the digests also sums them.** The checksum then covers the values that were used, and 157 MB are read once. The triples' checksums | 13 | 9 to 10 |
+| **The digests' prefetch is spread over the FFT's butterflies.** The FFT of `u` with AVX2, alternated three times. AVX-512 gains nothing, and [Zen 3 gained nothing](short-fraction-kernels.md#what-failed) from an earlier attempt | 41 to 42 | 36 to 37 |
 | **A pad's transposition covers only its bits**, rounded up to a power of two. Before, up to 4 bits took one pass each, and more took all 32. With AVX2 | 31 | 14 to 19 |
 | **A draft keeps each chunk's checksum from its writes.** The pass over a complete bundle is gone | 8 to 17 | 0 |
 
@@ -70,7 +71,6 @@ The median CPU time per scan fell by 5%, and the runs range from 0.5 to 9%.
 |---|---|
 | Non-temporal stores of the pads, without prefetch and without the atomic addition | Storing and gates together had 7.3% of the profile, before and after. Reverted |
 | A table in place of the binary search for an OT block's location | No gain shown. About eight dependent loads remain, and the LPN code evicts each from the first-level cache. The table stays |
-| Spreading the digests' prefetch over the butterflies | No gain shown, as [before on Zen 3](short-fraction-kernels.md), although the leaves waited for memory in half of their samples. It stays with the fused checksum |
 | Huge pages for all of `malloc` | 8% of `lattice_benchmark` in one run, but at most 1% of a server's profile. [They stay off](buffer-cache.md#huge-pages) |
 | Waking a worker at once for a queued background task, instead of one per 500 µs | We suspected that rule of the large pair's 8% idle time. In the busy Zen 3 runs it served 3.6, 5.7 and 4.8 scans/s, each less than the run before it. Not merged. The idle time stays unexplained |
 | Inlining the AVX2 multiplier's loop | GCC 12 kept the direct convolution's 12 sums on the stack, with intrinsics and with `asm` |
@@ -95,5 +95,5 @@ None of these exceeds 4% of a scan, and together they are about 12%. The larger 
 ## The idle scan
 
 The 0.13 s are flights, and no CPU time. With [long gates](long-gates.md), `twinfer model inspect` gave ResNet-18 88 flights instead of 0.2.1's 80, and
-predicted 1.58 s instead of 1.46. Four gates of the first stage took five flights instead of three. Eight flights are 0.12 s at a 30 ms round trip, and
-the long gates save 1.7 MB. No run measured the idle scan without them.
+predicted 1.58 s instead of 1.46. Four gates of the first stage took five flights each. Eight flights are 0.12 s at a 30 ms round trip, and
+the long gates save 1.7 MB. No run measured the idle scan without them. At `31bb9ddf` the plan has 91 flights, and the prediction is 1.63 s.
