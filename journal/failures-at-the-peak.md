@@ -114,7 +114,9 @@ From their first result the pairs served 4.3 scans/s and refilled their reserves
 | 75 s with one | 107; 2.60 | 4; **24.4** | 0.24 |
 
 The design study had seen 429 of 567 live scans refused. The late scan made 16 attempts. A default target of 1.3 times the idle latency leaves less slack than one of the flood's scans takes,
-so its token was probably useless. The script now sets the goal's target of 20 s.
+so its token was probably useless. The script now sets the goal's target of 20 s, and has not run with it.
+
+**Not run with ResNet-18:** the loss of a third, twenty models on 8 pairs, and a start with 40 versions. Their scripts have run only with small models.
 
 ## Separate machines
 
