@@ -64,3 +64,16 @@ after a vendor renames a label.
 
 `chmod -R` on `data_directory` between two starts still counts as a restore, and holds the undelivered reports. It changes the anchor exactly as a copy over
 the old files does: see [the failure after a restore](bugs/failure-after-restore.md). Kubernetes avoids it with `fsGroupChangePolicy: OnRootMismatch`.
+
+## The rate
+
+The design study's target is a flat queue at 200 messages/s. **That is not shown.** `bench/gateway/hl7_rate.py` has run only on three cores of a busy machine
+(Intel family 6, load average 47 to 114), shared by Orthanc, the gateway, both servers and the dealers. At 200 scans/s offered, the queue grew:
+
+| Connections | Messages/s | Gateway's CPU time per scan |
+|---|---|---|
+| 1 | 35 | 8.0 ms |
+| 4 | 66, and 68 in a second run | 6.5 and 6.6 ms |
+
+Orthanc used as much CPU time as the gateway. It answers two queries for each message and two for its first recheck, so the source PACS may be the limit on an idle machine too.
+With one connection, a message's queries, its three transactions and its acknowledgement run in sequence. Querying ahead would overlap them, but would let a confirmation age while the receiver stalls.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import ssl
 import threading
 
@@ -300,6 +301,31 @@ def test_correction_after_the_message_raises_an_alert_until_it_is_acknowledged(g
     assert alert["alert"] == "copy_orphaned" and "sent to hl7" in alert["alert_detail"]
     assert gateway.send_request(path, b"").status == 200
     assert list_alerts() == []
+
+
+@pytest.mark.parametrize("command", ["recover", "move"])
+def test_rebuilt_spool_sends_only_what_was_undelivered(request, run_twinfer, start_cluster, tmp_path, model, command):
+    receiver, scan = Hl7Receiver(), create_scan(model[2])
+    settings = list_settings(receiver, model[1])
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model[0]) as gateway:
+        gateway.store_scans([scan])
+        wait_for_status(gateway, scan, "pacs", "delivered")
+        instance_count = len(gateway.pacs.offered_reports)
+        gateway.cluster.stop_nodes([gateway.name], signal.SIGTERM)
+        if command == "move":
+            url = request.getfixturevalue("replicated_postgres").create_database()
+            (tmp_path / "shared.key").write_bytes((gateway.data_directory / "spool.key").read_bytes())
+            (tmp_path / "shared.key").chmod(0o600)
+            keys = f'database_url = "{url}"\nspool_key_file = "{tmp_path}/shared.key"\n'
+            gateway.config_file.write_text(keys + gateway.config_file.read_text())
+        run_twinfer("spool", command, "--config", gateway.config_file)
+        gateway.cluster.restart_node(gateway.name)
+        gateway.send_request("/v1/reports/release", b"")
+        with receiver.run_server():
+            assert receiver.wait_for_message(scan)["OBR.F5"] == "S"
+            wait_for_status(gateway, scan, "hl7", "delivered")
+        assert get_states(gateway, scan)["pacs"]["status"] == "delivered"
+        assert len(gateway.pacs.offered_reports) == instance_count
 
 
 def test_tls_verifies_the_receiver_and_a_failure_gets_a_message(run_twinfer, start_cluster, tmp_path, model):

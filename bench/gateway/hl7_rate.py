@@ -6,6 +6,7 @@ Example: scripts/bench gateway/hl7_rate.py --rate 200 --connections 4
 """
 
 import argparse
+import os
 import re
 import socketserver
 import tempfile
@@ -73,6 +74,8 @@ def main() -> None:
     parser.add_argument("--connections", type=int, default=4, help="hl7.max_connection_count")
     parser.add_argument("--gateway-cores", type=int, default=4)
     options = parser.parse_args()
+    services = Path(__file__).parents[2].glob("build/services/*/usr/*bin")
+    os.environ["PATH"] = os.pathsep.join([*map(str, services), os.environ["PATH"]])
     generator = np.random.default_rng(0)
     files = [
         encode_dataset(create_image_dataset(generator.integers(0, 256, (32, 32)), 8, PatientID=str(index)))

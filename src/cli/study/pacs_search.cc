@@ -77,7 +77,7 @@ struct DaySearch {
                               max_match_count);
     }
     const std::string middle_time = *std::next(inner_times.begin(), ptrdiff_t(inner_times.size() / 2));
-    const Status first_status = search_range(first_time, middle_time);
+    Status first_status = search_range(first_time, middle_time);
     TWINFER_RETURN_IF_ERROR(search_range(middle_time, last_time));
     return first_status;
   }

@@ -50,7 +50,7 @@ Status MllpClient::open_connection() {
   if (error) {
     return make_error(ErrorCode::kUnavailable, "no connection with {}: {}", peer_.to_string(), cause);
   }
-  socket_.set_option(asio::ip::tcp::no_delay(true), error);
+  std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), error);
   received_bytes_.clear();
   previous_control_id_.clear();
   return {};
@@ -58,7 +58,7 @@ Status MllpClient::open_connection() {
 
 void MllpClient::close_connection() {
   std::error_code error;
-  socket_.close(error);
+  std::ignore = socket_.close(error);
 }
 
 Result<std::string> MllpClient::exchange_frames(const std::string& request, TimePoint deadline) {

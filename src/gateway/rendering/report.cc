@@ -242,7 +242,7 @@ OFCondition write_summary_content(const StudySummary& summary, const model::Mode
   }
   for (const auto& [uid, cause] : unscored_images) {
     writer.add_text({"unscored", kPrivateCodingScheme, "Unscored Image"},
-                    imaging::decode_utf8_or_latin1(uid + ": " + cause));
+                    imaging::decode_utf8_or_latin1(fmt::format("{}: {}", uid, cause)));
   }
   if (summary.omitted_count > 0) {
     writer.add_text(CODE_DCM_Comment, fmt::format("Omitted images, whose reports are held or which the PACS does not "
