@@ -61,7 +61,8 @@ class ImageTemplate:
         dataset.file_meta.TransferSyntaxUID = pydicom.uid.ExplicitVRLittleEndian
         dataset.SOPInstanceUID, dataset.SeriesInstanceUID, dataset.ViewPosition = PLACEHOLDER_UID, "2.25.2", "PA"
         dataset.BitsStored, dataset.HighBit = 14, 13
-        dataset.update(list_identifiers(PLACEHOLDER_NUMBER))
+        for keyword, value in list_identifiers(PLACEHOLDER_NUMBER).items():
+            setattr(dataset, keyword, value)
         path = directory / f"template{seed}.dcm"
         save_dataset(dataset, path, syntax)
         self.scan, self.contents = load_scan(path), path.read_bytes()
