@@ -414,6 +414,7 @@ Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult match
 
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches) {
   std::vector<TombstoneBatch> further_batches;
+  further_batches.reserve(matches.exclusions.size() + 1);
   for (const auto& [id, exclusion] : matches.exclusions) {
     further_batches.push_back(create_exclusion_erasure(database, id, exclusion));
   }

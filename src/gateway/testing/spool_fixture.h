@@ -58,7 +58,7 @@ class SpoolFixture : public ::testing::Test {
     input_seeds_[id] = seed;
     const auto& version = models_[options.model_index].version;
     const std::string digest = compute_preview_digest(options.preview);
-    const PreviewDigests digests = {digest, [digest] { return digest; }};
+    const PreviewDigests digests = {digest, [digest] { return std::string(digest); }};
     return {.model_name = "model",
             .record = {.id = id, .version = version, .priority = options.priority, .timeout = request_timeout_},
             .input = model::testing::generate_input(version->manifest.program, seed),
