@@ -58,8 +58,7 @@ Each is one run of 10 s on 2 loaded cores of Intel family 6, so the second row's
 
 ## What remains
 
-- A decoder takes about 90 ms, of which half is the kernel's: the file crosses two sockets into a freshly forked process. A sealed memfd would save two
-  copies. Models with different preprocessing still decode separately.
+- [The CPU time of a large image](gateway-image-cost.md) continues with the decoder.
 - Each model stores its own copy of the preview.
 - Under a snapshot, the indexes of deadlines, retention and deferred reports still collect dead entries. Only concurrent transactions read those, and
   the deadlines matter only once the snapshot is older than a request's timeout.
