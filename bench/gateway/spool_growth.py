@@ -37,12 +37,12 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextli
     if options.database_round_trip_ms is not None:
         url = stack.enter_context(start_distant_database(options.binary, options.database_round_trip_ms))
     gateways, pacs = stack.enter_context(start_site(options, directory, url))
-    load = ImageLoad(gateways, create_templates(options, directory, "uncompressed"))
     if options.pacs_down:
         pacs.shutdown()
         pacs.server_close()
 
-    def store_images(sender_count: int, image_count: int) -> dict[int, float]:
+    def store_images(sender_count: int, image_count: int, seeds: range) -> dict[int, float]:
+        load = ImageLoad(gateways, create_templates(options, directory, "uncompressed", seeds))
         durations_s = load.send_image_count(sender_count, image_count)
         wait_until(lambda: read_metrics(gateways[0]["metrics_url"])["gateway_pending_request_count"] == 0, 600)
         if not options.pacs_down:
@@ -52,12 +52,13 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextli
 
     stored_count = 0
     for count in options.counts:
-        store_images(options.sender_count, count - stored_count)
+        store_images(options.sender_count, count - stored_count, range(options.template_count))
         stored_count = count
         time.sleep(2)  # The metrics follow within a second.
         metrics = read_metrics(gateways[0]["metrics_url"])
         used_bytes = metrics["gateway_spool_used_bytes"] + metrics.get("gateway_result_used_bytes", 0)
-        probes = store_images(1, PROBE_COUNT)
+        # With new pictures, since a search also names the requests with a match's pixels.
+        probes = store_images(1, PROBE_COUNT, range(count, count + PROBE_COUNT))
         durations_s = {"acceptance": list(probes.values())}
         for action in ("find", "erase"):
             durations_s[action] = [time_command(gateways[0], action, number) for number in probes]

@@ -93,10 +93,10 @@ def start_site(options: argparse.Namespace, directory: Path, url: str) -> Iterat
             yield gateways, pacs
 
 
-def create_templates(options: argparse.Namespace, directory: Path, syntax: str) -> list[ImageTemplate]:
+def create_templates(options: argparse.Namespace, directory: Path, syntax: str, seeds: range) -> list[ImageTemplate]:
     create_template = functools.partial(ImageTemplate, Program(options.binary), directory, syntax, options.shape)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        return list(pool.map(create_template, range(options.template_count)))
+        return list(pool.map(create_template, seeds))
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack) -> None:
@@ -105,7 +105,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextli
         url = stack.enter_context(start_distant_database(options.binary, options.database_round_trip_ms))
     gateways, pacs = stack.enter_context(start_site(options, directory, url))
     for syntax in options.syntaxes:
-        templates = create_templates(options, directory, syntax)
+        templates = create_templates(options, directory, syntax, range(options.template_count))
         for interface in options.interfaces:
             load = ImageLoad(gateways, templates, interface)
             measure_rate(options, load, pacs, f"{syntax}, {interface}")
