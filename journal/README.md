@@ -30,6 +30,10 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Kernels for short fractions](short-fraction-kernels.md)
 - [Short fractions](short-fractions.md)
 - [Saturated capacity against release 0.2.1](capacity-figures.md)
+- [Carry networks and the price of an OT](carry-networks.md)
+- [OT generation: the distance to the roofline](ot-roofline.md)
+- [Restarts, row bands, and the search for bit widths](restart-and-bands.md)
+- [A saturated server's CPU time outside the OTs](server-profile.md)
 
 ## Protocol and arithmetic
 
@@ -109,6 +113,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The capacity model of `twinfer plan`](capacity-model.md)
 - [Placement of models on pairs](model-placement.md)
 - [Slow models beside fast ones](slow-models.md)
+- [Failures at the peak](failures-at-the-peak.md)
 
 ## Scheduling in 0.1.0, since replaced
 
@@ -143,6 +148,10 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Three limits of the gateway that stay](gateway-limits-left.md)
 - [One decision function, and no estimate of a correction](gateway-decisions.md)
 - [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
+- [One queue per destination, for DICOM and HL7](destinations.md)
+- [Counts by device, and a test for drift](drift.md)
+- [The CPU time of a large image in the gateway](gateway-image-cost.md)
+- [A study that retrieves its images](study-from-pacs.md)
 
 ## Operations
 
@@ -180,6 +189,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The sanitizers' reports in Fontconfig and GLib](font-library-suppressions.md)
 - [A test's load lasts as long as the test](load-in-tests.md)
 - [Review of the changed tests after the gateway's rewrite](growth-test-review.md)
+- [Timing in the tests of real processes](timing-in-tests.md)
 
 ## Measurements of 0.1.0
 
