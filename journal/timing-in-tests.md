@@ -33,7 +33,7 @@ The C++ tests outside the simulator passed every run with such stops.
 | A sleep stood for a condition, or a periodic metric was read once (5 tests, and each SIGSTOP) | Reading | The test waits for the stored record, the metric, or the stop of every thread |
 | An activation had to end within a load of a fixed length, or a poll had to see a running scan (3 tests) | Reading | The load lasts until the condition holds |
 | A gateway's start fails if a connection to PostgreSQL takes 1 to 2 s, since libpq counts whole seconds | Stops | The tests' URLs have `connect_timeout=30`, except with a silent primary |
-| The C++ suites abort if PostgreSQL ends a transaction that has idled for 2 s. One ran for 250 s | Stops | With `fsync` off it is exposed for a fraction of that. No test cuts the power |
+| The C++ suites abort if PostgreSQL ends a transaction that has idled for 2 s. One ran for 250 s | Stops | With `fsync` off it took 131 s, under another load. No test cuts the power |
 | pynetdicom sends a further response after a warning, which fails the next query | Stops | The test waits for its cause, and for the association's end |
 | The metrics port closed a connection without a request after 1 s | Stops | The product waits 5 s |
 
