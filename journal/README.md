@@ -190,6 +190,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A test's load lasts as long as the test](load-in-tests.md)
 - [Review of the changed tests after the gateway's rewrite](growth-test-review.md)
 - [Timing in the tests of real processes](timing-in-tests.md)
+- [Privacy review of the carry networks and the OT kernels](carry-privacy-review.md)
+- [Review of the tests that changed for timing and speed](timing-test-review.md)
 
 ## Measurements of 0.1.0
 

@@ -128,3 +128,25 @@ One machine holds three pairs of 4 cores. These questions need more:
    on one machine that saturated the cores.
 
 [Measuring a fleet](../docs/fleet.md) has the commands.
+
+`eb8501bb` ran on 48 virtual machines with 4 Zen 3 cores (family 25) in two sites, 30 ms apart, with 60,000-byte packets. One more machine sent the scans of 40 hospitals.
+Each row is one run, and every result was exact. 40 of 42 servers asked for the 4 MiB table, and a scan sent 52 to 54 MB each way.
+
+| Pairs | Scans/s | Scans | p50; p99; slowest, s | Late | Retried | Core-s per scan: server; machine | Bundles and triples per pair, in the second and last quarter |
+|---|---|---|---|---|---|---|---|
+| 8, overloaded, from empty pools | 10.1 served | 826 of 2,293 | | | | 1.99; 2.52 | 0.3, 1.0; none |
+| 18 | 19.4 | 3,483 | 2.43; 3.23; 4.24 | 139 | 124 | 1.98; 2.51 | 46.1, 45.1; 88, 91 |
+| 21 | 19.7 | 3,542 | 2.31; 3.12; 4.85 | 66 | 77 | 2.05; 2.61 | 47.1, 46.8; 89, 95 |
+| 24, before the loss | 15 | 935 | 2.08; 3.26; 5.81 | 16 | 10 | | |
+| The scans around the silent loss of 8 | 15 | 132 | 2.39; 5.38; 5.63 | 17 | 20 | | |
+| The remaining 16 | 15 | 2,234 | 2.29; 3.27; 4.81 | 55 | 41 | 1.96; 2.51 in the whole run | 47.1, 46.9; 95, 95 |
+| 16, idle | 0.5 | 14 | 1.87; 2.44; 2.44 | 0 | 0 | | |
+
+1. **No size held 3 s.** Eight pairs saturate at half of the peak. Eighteen carry it with full pools, but 4% of the scans are late, and at half that load per pair still 1.7%.
+2. **The fleet survives the loss of a third.** No request failed, and the slowest took 5.6 s. The p99 before and after it misses as in the other runs.
+3. Not run. Without a rate per pair that holds 3 s, there is no figure for 64 pairs to keep.
+
+We expected the pools to bind first, as on one machine, where an earlier commit had a median of 1.8 s at a similar load. Here the latency binds. An idle scan already takes
+0.25 s more than predicted, and load adds 0.2 to 0.55 s. Under load, `top` showed 0.43 cores for a machine's tunnel and 0.2 for its supervisor, so four workers compete with the
+process that carries their packets, in each of 91 flights. That is a likely cause, and not a measured one: no scan was traced. Release 0.2.0 had 80 flights, and a p99 of 2.4 s on Zen 5 machines
+at a third of this load. The next runs should trace late scans, and try fewer flights and one worker fewer.

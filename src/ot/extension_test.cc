@@ -251,19 +251,25 @@ TEST(ExtensionTest, OneFlippedBitOfAnyCorrectionChangesTheCoefficientsAndIsRejec
   parameters.groups_per_segment = kGroupsPerHash + 1;
   const size_t block_count = get_segment_message_bytes(parameters) / sizeof(Block);
   std::set<std::vector<uint8_t>> queries;
-  for (size_t correction_index = 0; correction_index < block_count; ++correction_index) {
+  // The last run flips nothing. A block outside the transcript would repeat its query.
+  for (size_t correction_index = 0; correction_index <= block_count; ++correction_index) {
+    const bool is_honest = correction_index == block_count;
     RecordedPads pads(1);
     const auto outcome = run_extension(*run_bootstrap(1, keep_message, parameters), pads,
                                        [&](MessageKind kind, size_t, std::vector<uint8_t>& message) {
-                                         if (kind == MessageKind::kSegment) {
+                                         if (kind == MessageKind::kSegment && !is_honest) {
                                            get_blocks(message)[correction_index].low ^= 1;
                                          } else if (kind == MessageKind::kQuery) {
                                            queries.insert(message);
                                          }
                                        });
-    EXPECT_THAT(get_violation(outcome), HasSubstr("failed the check"));
+    if (is_honest) {
+      EXPECT_TRUE(outcome.is_ok());
+    } else {
+      EXPECT_THAT(get_violation(outcome), HasSubstr("failed the check"));
+    }
   }
-  EXPECT_EQ(queries.size(), block_count);
+  EXPECT_EQ(queries.size(), block_count + 1);
 }
 
 // A check of the trees alone would accept the table's errors, which then multiply.

@@ -23,6 +23,8 @@ add_test_mutant(omitted_syndromes ot PositionsThatPass ot/kernels.cc "count = sy
 add_test_mutant(unhashed_groups ot OneFlippedBitOfAnyCorrection ot/extension.cc "group_count * correction_count"
                 "correction_count")
 add_test_mutant(fixed_coefficients ot OneFlippedBitOfAnyCorrection ot/extension.cc "transcript[0]" "public_key_")
+add_test_mutant(unhashed_root_key ot OneFlippedBitOfAnyCorrection ot/extension.cc "uint64_t{segment_index}, root_key)"
+                "uint64_t{segment_index})")
 add_test_mutant(shared_masks ot EachBitOfTheQuery ot/extension.cc "get_mask_offset(segment_index)" "get_mask_offset(0)")
 add_test_mutant(plain_answer ot TheAnswerToAWrongQuery ot/extension.cc
                 "base_.context.hash_fields(Label::kCheck, first_iteration_number_, sums_digest.value)"

@@ -79,7 +79,8 @@ std::vector<CarryProblem> list_problems(unsigned bit_count) {
   for (size_t level_count = 1; level_count <= 5; ++level_count) {
     problems.push_back({bit_count, level_count});
     for (size_t incoming = 0; incoming < level_count && level_count > 1; ++incoming) {
-      problems.push_back({bit_count, level_count, incoming, 1 + (bit_count + incoming) % std::min<size_t>(2, level_count - 1)});
+      problems.push_back(
+          {bit_count, level_count, incoming, 1 + (bit_count + incoming) % std::min<size_t>(2, level_count - 1)});
     }
   }
   return problems;
