@@ -91,3 +91,9 @@ A first version rounded `sqrt(v)` up to an integer, which cost 27% for sums near
 
 A bundle whose triples are stocked before its pads allocates only the listed kinds of material. That list and the matrix triples were written at the same time, so
 a real pair aborted at its first attention layer. The unit test and the simulator's scenario now use deferred pads.
+
+## The shifted key as a test
+
+At first only a test of the layout stood for the design review's attack on a digest that serves two Products. `AShiftedKeyRevealsNoActivation` now runs it on the real jobs,
+with the online step in plain arithmetic. One server adds `a_0` to its key, which adds `u a_0` to the first result, and guesses that result from one coefficient of the second digest.
+The test checks that the injected error is that term, and that the guesses are no better than a coin's. With one `u` for both Products, 200 of 200 are right.

@@ -73,7 +73,7 @@ latency model that is no gain, and it was not built.
 ## Attention
 
 The importer's views may split the channels into digits, such as heads, between a Reshape and the two MatMul nodes. Those and the Softmax become
-one node, whose lowering has its own entry. Position biases, windows and constant queries are refused, so Swin and SigLIP's pooling are.
+one node, whose lowering has its own entry. Position biases, windows and constant queries came [later](windowed-attention.md).
 
 ## The vendors' architectures
 
@@ -87,6 +87,7 @@ The trial's 29 exports have random weights. Ten plain ReLU classifiers were acce
 | EfficientNetV2-S, at 96 pixels | Imports, but is refused after minutes: its logits reach 16,000. With 48 images, the predicted miss rate is still 0.04 |
 | PSPNet | Imports; too large to calibrate on this machine |
 | Swin, SigLIP, RAD-DINO at 518, RetinaNet | Refused within 5 s: windows, constant queries, 1.9e9 tensor elements, and joined anchors |
+| Later: Swin-T and MobileNetV3 at 224 pixels, SigLIP at 64 | Compile. The random EfficientNet-B0, and PSPNet at 128 pixels, were stopped before they ended |
 | Two views, metadata | A second input, by design |
 
 ## What lost in the design study

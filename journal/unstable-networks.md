@@ -29,6 +29,13 @@ count in the gradients and in every check, but earn no guard bits. Scans that ar
 The compiler tries them in this order, so a stable network keeps its wide ranges. The failed first attempt costs about 340 core-s on a loaded Intel family 6.
 None of the 128 calibration and 310 test scans is out of range, and the largest error on the latter is 0.0063.
 
+## The scans that get no score
+
+Of 600 copies with perturbations that calibration does not use, 12 are out of range. Each has posterization to 3 to 5 bits or dead pixels. In ONNX Runtime, a
+squeeze-and-excitation layer then reaches 18 to 448 times its peak on the calibration scans, in 11 cases the same layer. Noise of at most half a gray level moves a
+float32 logit by 0.14 to 539, and by more than 1 in seven of them. The guess was a range that is a little too narrow, since five of them clamp at most three
+elements. But a wider one would give scores that the float model itself does not reproduce, so the ranges stay.
+
 ## What remains
 
 An outlier that stays in range can be more sensitive than the drawn score shows. With the multiple 1.5 and less precise tables, one of 73 validation scans
