@@ -74,6 +74,8 @@ struct RequestRecord {
   Duration timeout{};
   // The requests that this one corrects or retries, and the one that has corrected or retried it.
   std::vector<RequestId> superseded_ids;
+  // The direct and indirect predecessors whose report may be the last one that a destination has received.
+  std::vector<RequestId> sent_predecessor_ids;
   std::optional<RequestId> superseding_id;
   std::string input_checksum;  // See compute_input_checksum(). Empty in a record of spool format 1 or 2.
   // Equal for the requests of one patient, study and model, whose results share a series. Empty before spool format 5.

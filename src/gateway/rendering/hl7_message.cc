@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 
 #include <regex>
+#include <set>
 
 #include "gateway/core/image_identifiers.h"
 #include "gateway/rendering/instance_header.h"
@@ -177,7 +178,9 @@ std::string format_observation_segments(const ModelFindings& findings, const Req
   writer.add_text({"121112", "Source of Measurement", "DCM"}, image.sop_instance_uid);
   writer.add_text({"111003", "Algorithm Version", "DCM"}, record.version->id.to_hex());
   writer.add_text({"request", "Request ID", kPrivateCodingScheme}, record.id.to_hex());
-  for (const RequestId& id : record.superseded_ids) {
+  std::set<RequestId> predecessor_ids(record.superseded_ids.begin(), record.superseded_ids.end());
+  predecessor_ids.insert(record.sent_predecessor_ids.begin(), record.sent_predecessor_ids.end());
+  for (const RequestId& id : predecessor_ids) {
     writer.add_text({"supersedes", "Superseded Request ID", kPrivateCodingScheme}, id.to_hex());
   }
   const std::vector<std::string> comment_code = {"121106", "Comment", "DCM"};

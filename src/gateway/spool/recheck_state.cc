@@ -14,7 +14,9 @@ std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark m
   return list_indexed_ids(transaction, IdentifierKind::kRecheckMark, std::to_string(int(mark)), after_id, max_count);
 }
 
-void clear_acknowledged_alert(const wire::SpooledRequest& stored, wire::RecheckState& state) {
+// An acknowledgement covers one absence of the image, so it ends when the PACS has the image again.
+void apply_acknowledgement(wire::SpooledRequest& stored, wire::RecheckState& state) {
+  stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() && state.is_orphaned());
   if (stored.is_copy_alert_acknowledged() && state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED) {
     state.clear_alert();
     state.clear_alert_detail();
@@ -29,13 +31,23 @@ bool needs_recheck(const wire::SpooledRequest& stored) {
          (RequestState(stored.state()) != RequestState::kPending || !stored.report_reference().empty());
 }
 
+std::vector<std::string> list_copy_destinations(const RecheckedRequest& request) {
+  std::vector<std::string> destinations;
+  for (const wire::Delivery& delivery : request.stored.deliveries()) {
+    if ((delivery.start_token() != 0 || request.is_restored) && delivery.destination() != kPacsDestination) {
+      destinations.push_back(delivery.destination());
+    }
+  }
+  return destinations;
+}
+
 std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, std::span<const std::string> ids) {
   std::vector<RecheckedRequest> requests;
   for (const RequestRow& row : load_rows(transaction, ids)) {
     if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
       wire::SpooledRequest stored = copy_without_result(transaction, row);
       if (needs_recheck(stored)) {
-        requests.push_back({*id, std::move(stored)});
+        requests.push_back({*id, std::move(stored), row.event_number <= transaction.get_state().uncertain_event_count()});
       }
     }
   }
@@ -68,7 +80,7 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
     if (row && row->stored &&
         (is_checked_soon || row->stored->recheck().revision() == request.stored.recheck().revision())) {
       wire::SpooledRequest& stored = *row->stored;
-      clear_acknowledged_alert(stored, state);
+      apply_acknowledgement(stored, state);
       state.set_revision(stored.recheck().revision() + 1);
       *stored.mutable_recheck() = state;
       stored.set_is_withdrawn(stored.is_withdrawn() || withdraws_report);
@@ -76,6 +88,7 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
     }
     return Status();
   });
+  apply_acknowledgement(request.stored, state);
   *request.stored.mutable_recheck() = std::move(state);
   return status;
 }
@@ -87,7 +100,7 @@ Status acknowledge_copy_alert(SpoolDatabase& database, RequestId id) {
       return make_error(ErrorCode::kNotFound, "request {} does not have the alert copy_orphaned", id.to_hex());
     }
     row->stored->set_is_copy_alert_acknowledged(true);
-    clear_acknowledged_alert(*row->stored, *row->stored->mutable_recheck());
+    apply_acknowledgement(*row->stored, *row->stored->mutable_recheck());
     save_row(transaction, *row);
     return {};
   });

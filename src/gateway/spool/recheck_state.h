@@ -10,6 +10,7 @@ namespace twinfer::gateway {
 struct RecheckedRequest {
   RequestId id;
   wire::SpooledRequest stored;  // Without its logits.
+  bool is_restored = false;     // A restore may have lost the record of a transmission.
 };
 
 // Each count stops at kMaxCount.
@@ -22,6 +23,8 @@ struct RecheckCounts {
 
 // Whether the request is a DICOM one that has ended or may have sent its report, and has the UIDs for a query.
 bool needs_recheck(const wire::SpooledRequest& stored);
+// The destinations other than the source PACS that may have the request's result.
+std::vector<std::string> list_copy_destinations(const RecheckedRequest& request);
 // Without damaged records and those that need no recheck. Includes the result of find_report_reference().
 std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, std::span<const std::string> ids);
 Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& database, const std::string& study_uid);
@@ -31,7 +34,7 @@ Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& databas
 // With `withdraws_report`, a resend of the image gets a new report.
 Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, wire::RecheckState state,
                            bool withdraws_report = false);
-// Ends ALERT_COPY_ORPHANED for the rest of the request's life. kNotFound if the request lacks that alert.
+// Ends ALERT_COPY_ORPHANED until a recheck finds the image again. kNotFound if the request lacks that alert.
 Status acknowledge_copy_alert(SpoolDatabase& database, RequestId id);
 
 RecheckCounts count_recheck_marks(Transaction& transaction);

@@ -64,13 +64,19 @@ std::string derive_format1_reference(Transaction& transaction, const RequestRow&
 void supersede_request(Transaction& transaction, RequestRow& row, RequestContents& successor) {
   transaction.execute_statement(
       "UPDATE requests SET key_digest = NULL, instance_digest = NULL, input_digest = NULL WHERE id = ?1", {row.id});
-  if (RequestId::parse_bytes(row.id).is_ok()) {
+  const bool has_valid_id = RequestId::parse_bytes(row.id).is_ok();
+  if (has_valid_id) {
     successor.stored.add_superseded_ids(row.id);
   }
   if (row.stored) {
-    // Only a delivered report is known to name its own predecessors in the PACS.
-    if (row.get_report_state() != ReportState::kDelivered) {
+    // Only a report that every destination has received is known to name its own predecessors there.
+    if (row.get_report_state() != ReportState::kDelivered ||
+        std::ranges::count(row.stored->deliveries(), wire::REPORT_OUTCOME_DROPPED, &wire::Delivery::outcome) > 0) {
       successor.stored.mutable_predecessor_references()->MergeFrom(row.stored->predecessor_references());
+      successor.stored.mutable_sent_predecessor_ids()->MergeFrom(row.stored->sent_predecessor_ids());
+    }
+    if (has_valid_id && !find_report_reference(transaction, row).empty()) {
+      successor.stored.add_sent_predecessor_ids(row.id);
     }
     for (const std::string& reference : {find_report_reference(transaction, row),
                                          derive_format1_reference(transaction, row, successor.delivery_context)}) {

@@ -452,6 +452,9 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
     record.error.message += "; the spool may be a restored copy, so an earlier result of this request remains valid";
   }
   TWINFER_ASSIGN_OR_RETURN(record.id, RequestId::parse_bytes(id));
+  for (const std::string& predecessor_id : stored->sent_predecessor_ids()) {
+    TWINFER_ASSIGN_OR_RETURN(record.sent_predecessor_ids.emplace_back(), RequestId::parse_bytes(predecessor_id));
+  }
   for (const std::string& superseded_id : stored->superseded_ids()) {
     TWINFER_ASSIGN_OR_RETURN(record.superseded_ids.emplace_back(), RequestId::parse_bytes(superseded_id));
   }

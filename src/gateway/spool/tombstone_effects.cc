@@ -20,6 +20,15 @@ bool apply_request_tombstone(Transaction& transaction, const wire::Tombstone& to
   return !reconcile_rows(transaction, TombstoneEvent{tombstone}, std::span(&row, 1)).actions.empty();
 }
 
+bool drop_delivery(Transaction& transaction, const std::string& destination, RequestRow& row) {
+  if (!row.reports.contains(destination)) {
+    return false;
+  }
+  end_delivery(transaction, row, destination, ReportState::kDropped);
+  save_row(transaction, row);
+  return true;
+}
+
 bool erase_exclusion(Transaction& transaction, const wire::Tombstone& tombstone, const wire::Exclusion& exclusion,
                      const ImageObserver& observe_image) {
   if (uint64_t(exclusion.time_us()) > tombstone.counter()) {
@@ -100,6 +109,9 @@ size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombston
   for (const wire::Tombstone& tombstone : tombstones) {
     if (names_request(tombstone)) {
       request_tombstones.emplace(*request_ids.insert(tombstone.id()).first, &tombstone);
+    } else if (tombstone.kind() == wire::Tombstone::DROPPED_DELIVERY) {
+      const std::string request_id = tombstone.id().substr(0, tombstone.id().size() - tombstone.cause().size());
+      request_tombstones.emplace(*request_ids.insert(request_id).first, &tombstone);
     } else if (tombstone.kind() == wire::Tombstone::ERASED_EXCLUSION) {
       exclusion_tombstones.push_back(&tombstone);
       exclusion_ids.push_back(tombstone.id());
@@ -108,7 +120,10 @@ size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombston
   size_t change_count = 0;
   for (RequestRow& row : lock_rows(transaction, request_ids)) {
     for (auto [position, end] = request_tombstones.equal_range(row.id); position != end; ++position) {
-      change_count += size_t(apply_request_tombstone(transaction, *position->second, row, observe_image));
+      const wire::Tombstone& tombstone = *position->second;
+      change_count += size_t(tombstone.kind() == wire::Tombstone::DROPPED_DELIVERY
+                                 ? drop_delivery(transaction, tombstone.cause(), row)
+                                 : apply_request_tombstone(transaction, tombstone, row, observe_image));
     }
   }
   const std::vector<std::optional<wire::Exclusion>> exclusions = load_exclusions(transaction, exclusion_ids);
