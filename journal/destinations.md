@@ -49,6 +49,20 @@ failure has OBR-25 `P`, and not `X`, which means that the order is cancelled.
 A timer per study would be a new kind of row, outside the rules for holds and erasures. Instead each request has an ordinary row for the destination `NAME/summary`, which
 ends when a delivered summary covers the request. The first version of the rule was "only the last request sends", which loses the summary if that one is cancelled.
 
+**Summaries are not in the product.** Commit 52e011f4 has them. A tester who wrote none of the code (a model) found six faults within ten minutes, with a real Orthanc:
+
+| History | Effect |
+|---|---|
+| A rejection note lists a delivered positive image, and a negative retake arrives | A new summary is positive |
+| A delivered image is corrected to a lateral view | A later summary has its former score |
+| The positive image differs in its issuer, was cancelled at another destination, or came from an earlier release | The summary is negative, and names no omission |
+| A summary leaves after a backup, and the series moves after the restore | The summary stays under the former patient |
+| One of two images moves | The other gets no new summary |
+| An image is absent during the quiet period, and returns | The summary is retried every 100 ms without end |
+
+Each has the same cause. A report needs evidence only about its own image, but a summary states something about the whole study, and took its list of images from the spool. That
+is the guess that [the query](pacs-query.md) had replaced. A correct summary must take the study's images from the PACS, and account for each one. We removed the output instead of adding six rules.
+
 ## Series
 
 The series UID follows from the patient, the study and the model. An out-of-range result had its own series description, which a shared series cannot have. A series of

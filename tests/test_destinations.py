@@ -1,4 +1,4 @@
-"""Several DICOM destinations get what they are configured for and accept, and a study gets one summary per model."""
+"""Several DICOM destinations get what they are configured for and accept."""
 
 import contextlib
 import io
@@ -10,7 +10,7 @@ import pytest
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
-from harness.dicom_peers import Orthanc, parse_content, reserve_port, run_server
+from harness.dicom_peers import Orthanc, reserve_port, run_server
 from mock_pacs import BACKFILL_TITLE, OUT_OF_RESOURCES, SUCCESS, MockPacs, create_scan, start_reporting_gateway
 from pydicom import uid
 from small_models import compile_linear_model
@@ -146,11 +146,10 @@ def test_real_archives_get_what_they_are_configured_for_and_accept(run_twinfer, 
 
 @pytest.fixture(scope="module")
 def site(run_twinfer, start_cluster, tmp_path_factory):
-    """The PACS gets reports and summaries, and `archive` the reports of the backfill sender's images."""
+    """The PACS gets every report, and `archive` the reports of the backfill sender's images."""
     archive = MockPacs(64)
     settings = [
-        'dicom.reports.outputs=["report", "summary"]',
-        "dicom.reports.study_quiet_period_s=0.2",
+        'dicom.reports.outputs=["report"]',
         "dicom.reports.recheck_interval_s=1",
         "findings.chest.finding_0.threshold=0",
         format_destinations(
@@ -185,7 +184,7 @@ def test_refusing_destination_delays_no_other_and_is_named(site):
     archive.select_status = lambda _: OUT_OF_RESOURCES
     try:
         gateway.store_scans([scan := create_scan()], BACKFILL_TITLE)
-        for destination, status in {"pacs": "delivered", "pacs/summary": "delivered", "archive": "refused"}.items():
+        for destination, status in {"pacs": "delivered", "archive": "refused"}.items():
             wait_for_status(gateway, scan, destination, status)
         assert [report["destination"] for report in gateway.send_request("/v1/reports").json["reports"]] == ["archive"]
         wait_until(lambda: f"A700 (PACS at 127.0.0.1:{archive.server.server_address[1]})" in read_log(gateway), 60)
@@ -195,67 +194,6 @@ def test_refusing_destination_delays_no_other_and_is_named(site):
         archive.select_status = lambda _: SUCCESS
     gateway.send_request("/v1/reports/retry", b"")
     wait_for_status(gateway, scan, "archive", "delivered")
-
-
-def find_summaries(gateway, scan):
-    return [item for item in gateway.pacs.find_reports(scan) if item.SeriesDescription == "Model summary: chest"]
-
-
-def list_referenced_uids(studies):
-    series = [entry for study in studies for entry in study.ReferencedSeriesSequence]
-    return {instance.ReferencedSOPInstanceUID for entry in series for instance in entry.ReferencedSOPSequence}
-
-
-def test_summary_has_the_highest_scores_and_a_later_image_replaces_it(site, tmp_path):
-    gateway, _ = site
-    study_uid = uid.generate_uid()
-    lateral = create_scan(ViewPosition="LL", StudyInstanceUID=study_uid)
-    scans = [create_scan(seed, StudyInstanceUID=study_uid) for seed in range(3)]
-    with gateway.open_association() as association:
-        assert association.send_c_store(lateral).Status == 0xB006
-    for count in (2, 3):
-        gateway.store_scans(scans[:count])
-        wait_for_empty_queue(gateway)
-        *predecessors, summary = find_summaries(gateway, lateral)
-        assert_conformance(summary, tmp_path)
-        items = parse_content(summary)
-        reports = [item for item in gateway.pacs.find_reports(lateral) if item.SeriesNumber == 9001]
-        scores = [parse_content(report)["scores"] for report in reports]
-        assert items["scores"] == {label: max(entry[label] for entry in scores) for label in scores[0]}
-        assert (items["Scored Images"], items["Impression"]) == (count, "Positive findings: finding_0")
-        assert items["Summary of Analyses"] == "Partially Succeeded"
-        assert items["Unscored Image"].startswith(f"{lateral.SOPInstanceUID}: ineligible")
-        evidence_uids = list_referenced_uids(summary.CurrentRequestedProcedureEvidenceSequence)
-        assert evidence_uids == {scan.SOPInstanceUID for scan in scans[:count]}
-    assert predecessors[-1].SOPInstanceUID in list_referenced_uids(summary.PredecessorDocumentsSequence)
-    assert {item.SeriesInstanceUID for item in predecessors} == {summary.SeriesInstanceUID}
-
-
-def test_summary_omits_an_unconfirmed_image_and_is_retracted_when_an_image_leaves(site):
-    gateway, _ = site
-    absent = create_scan(1)
-    present = create_scan(2, StudyInstanceUID=absent.StudyInstanceUID)
-    gateway.pacs.index.receives_sent_images = False
-    try:
-        gateway.store_scans([absent])
-    finally:
-        gateway.pacs.index.receives_sent_images = True
-    gateway.store_scans([present])
-    wait_for_status(gateway, present, "pacs/summary", "delivered")
-    (summary,) = find_summaries(gateway, present)
-    (report,) = wait_until(lambda: [item for item in gateway.pacs.find_reports(present) if item is not summary], 120)
-    items = parse_content(summary)
-    assert items["scores"] == parse_content(report)["scores"]
-    assert items["Comment"].endswith("does not confirm in this study: 1")
-
-    gateway.pacs.index.add_instances(absent)
-    gateway.send_request("/v1/reports/retry", b"")
-    wait_for_empty_queue(gateway)
-    summary = find_summaries(gateway, present)[-1]
-    assert parse_content(summary)["Scored Images"] == 2
-    gateway.pacs.index.remove_instances(absent)
-    wait_until(lambda: summary.SOPInstanceUID in gateway.pacs.index.rejected_uids, 120)
-    assert report.SOPInstanceUID not in gateway.pacs.index.rejected_uids
 
 
 def test_reports_of_a_removed_destination_stay_until_they_are_dropped(run_twinfer, start_cluster, tmp_path):

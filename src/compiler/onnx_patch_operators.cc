@@ -95,7 +95,7 @@ std::optional<TensorValue> roll_positions(const OnnxNode& node, Graph& graph, si
     return std::nullopt;
   }
   Dimensions indices = create_sequence(0, size);
-  std::ranges::rotate(indices, indices.begin() + shift);
+  std::rotate(indices.begin(), indices.begin() + shift, indices.end());
   const AxisMap map = create_selection_map(indices, static_cast<double>(2 * shift > size ? shift - size : shift), 1);
   return create_view(graph.add_resampling(node.name, source, is_row ? map : AxisMap(), is_row ? AxisMap() : map),
                      *groups[0]);

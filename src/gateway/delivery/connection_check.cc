@@ -41,8 +41,7 @@ Result<std::string> check_dicom_peer(const DicomConfig& dicom, const Peer& peer,
     }
     if (destination.takes_reports && std::ranges::none_of(kReportClasses, is_accepted)) {
       lacks_output = true;
-      description +=
-          destination.kind == DestinationKind::kStudySummaries ? "; it gets no summary" : "; it gets no report";
+      description += "; it gets no report";
     }
     if (destination.overlay_policy != OverlayPolicy::kNever && !is_accepted(UID_SecondaryCaptureImageStorage)) {
       lacks_output = true;

@@ -69,7 +69,6 @@ Status adapt_instance(const ConfirmedReport& confirmed, DcmDataset& instance);
 bool check_queue_status(const Status& status);
 
 std::unique_ptr<DestinationClient> create_instance_client(DeliveryContext& context, const Destination& destination);
-std::unique_ptr<DestinationClient> create_summary_client(DeliveryContext& context, const Destination& destination);
 std::unique_ptr<DestinationClient> create_hl7_client(DeliveryContext& context, const Destination& destination);
 
 }  // namespace twinfer::gateway

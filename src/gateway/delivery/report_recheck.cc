@@ -36,14 +36,6 @@ Result<std::vector<ResultInstance>> list_stored_instances(PacsClient& client, co
     candidates.insert(candidates.end(),
                       {derive_report_instance(identity, series_key), derive_overlay_instance(identity, series_key)});
   }
-  for (const wire::Delivery& delivery : request.stored.deliveries()) {
-    for (const std::string& reference : delivery.summary_references()) {
-      if (const std::vector<std::string> uids = absl::StrSplit(reference, '\\');
-          std::ranges::count(candidates, uids.at(2), &ResultInstance::sop_instance_uid) == 0) {
-        candidates.push_back({UID_EnhancedSRStorage, uids[1], uids[2]});
-      }
-    }
-  }
   std::vector<ResultInstance> instances;
   for (const ResultInstance& instance : candidates) {
     TWINFER_ASSIGN_OR_RETURN(const bool is_stored,

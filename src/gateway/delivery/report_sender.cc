@@ -28,9 +28,8 @@ std::chrono::seconds get_response_timeout(const LeasedReport& report) {
 }
 
 std::unique_ptr<DestinationClient> create_destination_client(DeliveryContext& context, const Destination& destination) {
-  return destination.kind == DestinationKind::kHl7Messages      ? create_hl7_client(context, destination)
-         : destination.kind == DestinationKind::kStudySummaries ? create_summary_client(context, destination)
-                                                                : create_instance_client(context, destination);
+  return destination.kind == DestinationKind::kHl7Messages ? create_hl7_client(context, destination)
+                                                           : create_instance_client(context, destination);
 }
 
 }  // namespace

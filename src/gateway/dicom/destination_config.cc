@@ -8,8 +8,6 @@ namespace {
 
 constexpr size_t kMaxDestinationCount = 8;
 constexpr size_t kMaxHl7NameBytes = 20;
-// Below the time after which TwinferReportsUndelivered fires.
-constexpr double kMaxQuietPeriodS = 240;
 
 Peer read_peer(config::TableReader& table, const std::string& table_name, bool has_ae_title = true) {
   Peer peer = {table_name, table.read_address("address"),
@@ -50,7 +48,7 @@ void read_route_keys(config::TableReader& table, const DicomConfig& dicom, Desti
 void add_dicom_destination(config::TableReader& table, Destination destination, DicomConfig& dicom) {
   read_route_keys(table, dicom, destination);
   table.read_integer("max_association_count", destination.max_connection_count, 1, 64);
-  const auto outputs = read_subset(table, "outputs", {"report", "overlay", "summary"}, "report, overlay and summary");
+  const auto outputs = read_subset(table, "outputs", {"report", "overlay"}, "report and overlay");
   destination.takes_reports = !outputs || outputs->contains("report");
   destination.overlay_policy = !outputs                       ? OverlayPolicy::kWithFindings
                                : outputs->contains("overlay") ? OverlayPolicy::kAlways
@@ -63,21 +61,7 @@ void add_dicom_destination(config::TableReader& table, Destination destination, 
     }
   }
   if (destination.takes_reports || destination.overlay_policy != OverlayPolicy::kNever) {
-    dicom.destinations.push_back(destination);
-  }
-  if (outputs && outputs->contains("summary")) {
-    double quiet_period_s = to_seconds(destination.study_quiet_period);
-    table.read_number("study_quiet_period_s", quiet_period_s, 0, kMaxQuietPeriodS);
-    destination.name += "/summary";
-    destination.kind = DestinationKind::kStudySummaries;
-    destination.max_connection_count = std::max<size_t>(destination.max_connection_count / 4, 1);
-    destination.takes_reports = true;
-    destination.overlay_policy = OverlayPolicy::kNever;
-    destination.study_quiet_period = from_seconds(quiet_period_s);
     dicom.destinations.push_back(std::move(destination));
-  } else if (table.has_key("study_quiet_period_s")) {
-    table.read_seconds("study_quiet_period_s", destination.study_quiet_period);
-    table.report_error("study_quiet_period_s", "expected \"summary\" in outputs");
   }
 }
 

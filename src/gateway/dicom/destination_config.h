@@ -30,7 +30,6 @@ struct Peer {
 
 enum class DestinationKind : uint8_t {
   kImageInstances,  // A report and an overlay for each image.
-  kStudySummaries,  // Configured as an output of the former, but queued by itself.
   kHl7Messages
 };
 
@@ -45,8 +44,6 @@ struct Destination : Peer {
   // With kImageInstances.
   bool takes_reports = true;
   OverlayPolicy overlay_policy = OverlayPolicy::kNever;
-  // With kStudySummaries.
-  Duration study_quiet_period = std::chrono::minutes(1);
   // With kHl7Messages.
   Hl7Parties hl7_parties;
 };

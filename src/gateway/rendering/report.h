@@ -1,10 +1,9 @@
-// The structured report of an ended request, and the summary of a study.
+// The structured report of an ended request.
 #pragma once
 
 #include <dcmtk/dcmdata/dcdatset.h>
 #include <dcmtk/dcmdata/dcuid.h>
 
-#include "gateway/core/study_summary.h"
 #include "gateway/rendering/instance_header.h"
 
 namespace twinfer::gateway {
@@ -20,12 +19,5 @@ Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, st
                                                  const char* sop_class_uid = kReportClasses[0]);
 // That report's UIDs, for a report that supersedes it. Empty if the report cannot be built.
 std::string get_report_reference(const RequestRecord& record, std::string_view delivery_context);
-
-// An SR like a report, with each label's highest score and the unscored images. `summary` has a request, and `source`
-// is one of its images. The SOP instance UID depends on which images it covers, and on no result.
-Result<std::unique_ptr<DcmDataset>> build_study_summary(const StudySummary& summary,
-                                                        const imaging::DicomAttributes& source,
-                                                        const char* sop_class_uid);
-std::string get_summary_reference(const StudySummary& summary);
 
 }  // namespace twinfer::gateway
