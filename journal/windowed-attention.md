@@ -27,7 +27,8 @@ Only operators that act on each position accept such a view. The others refuse i
 timm's Swin-T with random weights, at 224 pixels and on 8 calibration images, compiles in 516 core-s on a loaded Intel family 6. It takes 773 flights and 1,281 MB
 each way, of which 723 are generation, and is predicted at 14.7 s. A pair's results equalled the reference. Of 38 test scans, 27 were within 0.0048 of float32, and 11 were
 out of range. The four that we examined clamp one or two elements, although their LayerNorms' float inputs resemble the calibration images'. The queries, keys and values
-had only 5 bits and get no guard bits, so rounding errors are the likely cause.
+had only 5 bits and get no guard bits, so their rounding errors could reach their limits. With at least 8 bits, as for other factors,
+all 38 are in range and within 0.0061, for 765 flights and 1,313 MB. The manual's figures for ViT and Swin predate that minimum.
 SigLIP-B compiles at 64 pixels. At its usual 448 it imports, and was not calibrated.
 
 Each window and head has its own matrix triple, since no digest may serve two of them.

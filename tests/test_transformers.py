@@ -1,5 +1,7 @@
 """Attention and class tokens, as PyTorch's exporters spell them."""
 
+import json
+
 import numpy as np
 import pytest
 from activation_patterns import add_activation
@@ -163,6 +165,18 @@ def test_last_attention_has_only_the_query_of_the_class_token(compile_model, run
     table = run_twinfer("model", "inspect", tmp_path / "model.twm").stdout
     assert f" {HEAD_COUNT}x{TOKEN_COUNT}x1 " in table
     assert f" {HEAD_COUNT}x{TOKEN_COUNT}x{TOKEN_COUNT} " not in table
+
+
+def test_operands_that_hardly_affect_the_scores_keep_eight_bits(compile_model, run_twinfer, tmp_path):
+    """With fewer, their rounding errors reach their limits, and put ordinary scans out of range."""
+    compile_model(SwinBuilder(query_factor=1e-3).save_swin(tmp_path / "model.onnx"))
+    manifest = json.loads(run_twinfer("model", "inspect", tmp_path / "model.twm", "--json").stdout)["manifest"]
+    suffixes = ("/queries/rescale", "/keys/rescale", "/values")
+    bit_counts = [
+        node["requantize"]["activation_bits"] for node in manifest["nodes"] if node["name"].endswith(suffixes)
+    ]
+    assert len(bit_counts) == 3
+    assert min(bit_counts) >= 8
 
 
 def test_dilated_windows_and_infinite_masks_are_refused(get_refusal, tmp_path):

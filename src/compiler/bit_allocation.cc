@@ -146,6 +146,8 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
     } else if (node.kind == NodeKind::kAttention) {
       for (const NodeIndex input : node.inputs) {
         layers[input].activation_cost += costs.opened_bit * graph.nodes[input].shape.get_element_count();
+        // An operand gets no guard bits, so its rounding errors must stay far below its range.
+        layers[input].activation_bits.minimum = std::max(layers[input].activation_bits.minimum, kMinFactorBits);
       }
     } else if (node.is_activation()) {
       layer.activation_bits.maximum = node.max_activation_bits.value_or(layer.activation_bits.maximum);
