@@ -52,6 +52,18 @@ With `ferret_b9`, a scan sends 51.6 MB instead of 56.4 on 1 Gbit/s.
 `2.3 (service time / slack)^2` seconds of service do. That is 0.16 for ResNet-18 on 1 Gbit/s, near the calibrated 0.2, and 0.015 on 5 Gbit/s. The large pair was
 giving 8 MB and 4M OTs for 0.3 s that its queue did not need.
 
+## Measured
+
+Three saturated pairs with 4 cores per server and 1 Gbit/s, on an otherwise idle Zen 3 VM (family 25), by `bench/pair/capacity.py --saturated-s 20`. The builds alternated three times, with windows of 16 s, empty pools
+and verified results. They differ in this entry's changes and in [those for restarts and row bands](restart-and-bands.md).
+
+| | Scans/s | Core-s per server and scan | Cores idle, % | Link idle, % |
+|---|---|---|---|---|
+| Before | 4.54, 4.69, 4.95 | 2.48, 2.41, 2.23 | 6, 6, 8 | 34, 31, 28 |
+| **After** | **5.29, 5.42, 5.53** | 2.03, 1.94, 1.88 | 11, 12, 13 | 27, 24, 24 |
+
+The medians differ by 16%. The cores now idle more, and we did not find out why. The large pair's rate and the rate at a p99 of 3 s were not measured.
+
 ## A regression of stored DenseNets
 
 A DenseNet-121 that release 0.2.1 had compiled took 470 flights instead of 386. Gates beside the critical path became long if they fitted beside *nominal* critical gates, but those

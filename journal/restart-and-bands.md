@@ -32,6 +32,26 @@ The first figures are from a scaled pair: 8 times the round trip and an eighth o
 | Bands of 28 pixels | 3.09 |
 | Bands of 56 pixels, and tiles of 64 KiB instead of 128 | 2.83 |
 
+## Measured
+
+An otherwise idle Zen 3 VM (family 25), 14 cores per server, 5 Gbit/s and 30 ms, without dealers. Every result equalled the reference. ResNet-50 and DenseNet-121 had their
+real programs and zero weights. ResNet-50 and the 512-pixel model had a pool of 2, and the others the default. The column *Before* lacks the changes of this entry and the [carry networks](carry-networks.md).
+
+| Seconds | Before | After | Target |
+|---|---|---|---|
+| ResNet-18, an idle scan | 1.23, 1.19 | 1.54, 1.52 | 1.85 |
+| At 512 pixels | | 1.47, 1.41, 1.41 | 2 |
+| ResNet-50, an idle scan | | 3.15, 3.25, 3.19 | 3, **missed** |
+| The same with tiles of 64 KiB | | 3.20, 3.23, 3.28 | |
+| ResNet-18, the first result after a restart | 4.57, 4.68 | 4.75, 4.47 | 4, **missed** |
+| DenseNet-121, the same | 16.3 to 17.9, on an earlier build | Between 13.0 and 13.8, once | 14 |
+
+- Smaller tiles gained nothing here, against the scaled pair's single scan, so they stay at 128 KiB. The bands' own gain was not measured on this machine.
+- ResNet-18's restart gains about the 0.3 s that its longer gates cost. Its timeline: 0.9 s until the LPN tables are timed, the session at 1.3 s, the first digests at 2.6, and the first bundle at about 3.4.
+  **The next step is the 1.3 s between the session's start and the digests**, in which about one core is busy with the bootstrap and the load.
+- DenseNet-121 published and served under the default memory limit of that machine, which has 128 GiB. Its run hit the benchmark's timeout before it printed the idle latencies, so its restart is known only from samples
+  0.8 s apart. On the scaled pair an idle scan took 6.4 s, which **misses** the target of 6.
+
 ## Two flights per layer
 
 DenseNet-121 has 374 flights on 5 Gbit/s, which take 5.6 s by themselves. Neither form of a gate with two flights was built. Garbling needs unhashed OTs and AES in the gates' interpreter.
