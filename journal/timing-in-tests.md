@@ -19,6 +19,7 @@ Each `wait_until` that used over a quarter of its timeout was logged.
 | After the first fixes | 1.5 to 2.5 s | 3,194 | 5 | PostgreSQL's timeouts (3), the metrics port, a delayed resend |
 | Only the files with clusters | 0.5 to 1.4 s | 2,452 | 5 | A mistake in a fix (3), a second C-FIND response, an interrupted TLS read |
 | The same | 0.8 to 1.7 s | 2,448 | 3 | PostgreSQL's timeouts (2), the response timeout of a report |
+| The same, at a load average of up to 250, ended early | 0.6 to 1.5 s | 1,394 | 2 | The bound on a takeover, a probe of `config reload` |
 
 The C++ tests outside the simulator passed every run with such stops.
 
@@ -26,7 +27,7 @@ The C++ tests outside the simulator passed every run with such stops.
 
 | Class | Found by | Fix |
 |---|---|---|
-| A gateway that has stalled for 2 s refuses a delayed message, and the test's sender did not repeat it | Stops | `harness/resending.py` repeats exactly those refusals, as the manual requires of a sender |
+| A gateway that has stalled for 2 s refuses a delayed message, and the test's sender did not repeat it | Stops | `harness/resending.py` repeats exactly those refusals, for 7 s, as the manual requires of a sender. One test with a raw sender allows none if it ends within 2 s |
 | A step had to succeed under a short configured timeout (6 tests) | Reading | The timeout applies only to the step that tests it |
 | A backlog's evaluation had to fit into the 10 s response timeout of its first report (2 tests) | Stops | The PACS rejects associations until the backlog is evaluated |
 | An attempt's query passed, the test corrected the image and accepted reports, and that attempt was stored | Load | An attempt keeps the mock PACS's behaviour from its query. The HL7 test waits for a failed attempt |
@@ -35,6 +36,7 @@ The C++ tests outside the simulator passed every run with such stops.
 | A gateway's start fails if a connection to PostgreSQL takes 1 to 2 s, since libpq counts whole seconds | Stops | The tests' URLs have `connect_timeout=30`, except with a silent primary |
 | The C++ suites abort if PostgreSQL ends a transaction that has idled for 2 s. One ran for 250 s | Stops | With `fsync` off it took 131 s, under another load. No test cuts the power |
 | pynetdicom sends a further response after a warning, which fails the next query | Stops | The test waits for its cause, and for the association's end |
+| A takeover's bound of 20 s includes the evaluation of a backlog | Load | The test keeps its bound, and runs on idle cores |
 | The metrics port closed a connection without a request after 1 s | Stops | The product waits 5 s |
 
 ## Wrong guesses and lost options
@@ -48,4 +50,4 @@ The C++ tests outside the simulator passed every run with such stops.
 
 A stop of 2 s or more still fails some tests, since the product then rightly refuses: PostgreSQL ends an idle transaction, and an equal resend
 releases no hold. One of 31 runs of `test_scans_behind_running_scans_are_submitted_again` failed with stops of up to 2.5 s, for an unknown cause.
-Two failures come from SIGSTOP itself: the gateway kills a stopped decoder, and a blocking TLS read with a timeout returns `EINTR`.
+`config reload` fails if its first probe of the node takes 1.5 s. Two failures come from SIGSTOP itself: the gateway kills a stopped decoder, and a blocking TLS read with a timeout returns `EINTR`.

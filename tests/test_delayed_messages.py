@@ -9,12 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
-from gateway_client import Gateway
+from gateway_client import Gateway, send_http_request
 from harness.dicom_files import encode_dataset
 from mock_pacs import create_scan, start_reporting_gateway
 from pydicom.uid import SecondaryCaptureImageStorage, generate_uid
 from small_models import compile_linear_model
-from spool_operations import deliver_reports
+from spool_operations import create_rejection_note, deliver_reports, refuse_all_reports
 from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 
@@ -71,6 +71,36 @@ def pause_first_gateway(cluster):
         yield
     finally:
         cluster.send_signal(["gateway0"], signal.SIGCONT)
+
+
+@pytest.mark.needs_free_cores
+def test_gateway_that_has_not_stalled_refuses_no_change(run_twinfer, start_cluster, tmp_path):
+    """The other tests' senders repeat a message that is refused as delayed. This one does not."""
+    scan = create_scan(PatientID="FIRST")
+    original, correction = encode_dataset(scan), encode_dataset(change_scan(scan, PatientID="SECOND"))
+    note, patient = encode_dataset(create_rejection_note(scan)), {"patient_id": "FIRST"}
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
+
+        def send_message(path, body=None):
+            return send_http_request(gateway.address, path, body, DICOM_TYPE)
+
+        refuse_all_reports(gateway)
+        gateway.pacs.index.add_instances(scan)
+        gateway.cluster.kill_node("gateway0")
+        start_time_s = time.monotonic()
+        gateway.cluster.restart_node("gateway0")
+        responses = [send_message("/dicomweb/studies", body) for body in (original, correction, original)]
+        responses.append(send_message("/v1/requests/erase", json.dumps(patient)))
+        lift = patient | {"sop_instance_uid": scan.SOPInstanceUID}
+        responses.append(send_message("/v1/requests/lift", json.dumps(lift)))
+        responses += [send_message("/dicomweb/studies", body) for body in (original, note)]
+        for request in send_message("/v1/requests/find", json.dumps(patient)).json["requests"]:
+            gateway.wait_for_result(request["request_id"])
+            responses.append(send_message(f"/v1/reports/{request['request_id']}/release", b""))
+        # Otherwise neither the gateway's process nor a message is old enough for a refusal.
+        may_have_stalled = time.monotonic() - start_time_s > MAX_RECEIPT_AGE_S
+    print(f"may_have_stalled: {may_have_stalled}")
+    assert [response.status for response in responses] == [*[200] * 6, 202, 200] or may_have_stalled, responses
 
 
 def test_copy_with_a_slow_body_does_not_undo_a_correction(gateways):

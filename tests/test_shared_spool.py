@@ -147,6 +147,7 @@ def test_either_gateway_answers_for_a_request_and_its_key(hospital):
     assert not (first.data_directory / "spool.sqlite").exists()
 
 
+@pytest.mark.needs_free_cores
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_other_gateway_takes_over_requests_and_reports(hospital, signal_number):
     with run_load(hospital) as load:

@@ -293,7 +293,9 @@ def test_other_gateway_delivers_no_withdrawn_report_of_a_moved_snapshot(gateways
 
 
 @pytest.mark.parametrize("is_backup", [False, True])
-def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_path, is_backup):
+def test_move_of_an_old_copy_holds_another_gateways_reports_only_during_a_declared_restore(
+    gateways, tmp_path, is_backup
+):
     moving, shared = gateways
     moving.store_scans([create_scan(1, PatientID="COPIED")])
     moving.cluster.kill_node("gateway0")

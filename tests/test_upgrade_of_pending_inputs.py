@@ -81,7 +81,7 @@ def test_stored_inputs_are_evaluated_and_only_their_corrections_are_reported(run
             for index in range(SCAN_COUNT)
         ]
         gateway.store_scans(scans)
-        gateway.send_request("/v1/reports/release", b"")
+        assert gateway.send_request("/v1/reports/release", b"").status == 200
         assert deliver_reports(gateway, deferred_count=SCAN_COUNT) == sorted(scan.PatientID for scan in scans)
         reports = list_reports(gateway)
         assert all("does not have the image" in report["last_error"] for report in reports)

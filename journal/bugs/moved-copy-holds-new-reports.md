@@ -23,6 +23,6 @@ which is the script's control.
 
 **Cost.** The move of an old copy needs one more command, or a start and a release.
 
-**Test.** `test_move_of_an_old_copy_holds_no_report_of_another_gateway`. As an expected failure it required that the first move succeeds, which
+**Test.** `test_move_of_an_old_copy_holds_another_gateways_reports_only_during_a_declared_restore`. As an expected failure it required that the first move succeeds, which
 only the two rejected options allow. It now requires the refusal, still no held report on the other gateway, and the result of both continuations.
 An independent review (a model) agreed with that replacement.

@@ -15,7 +15,7 @@ Response = TypeVar("Response")
 
 DELAY_REFUSAL = re.compile("instance may be newer|since this message began|accepted after this command was sent")
 RETRY_DELAY_S = 1  # The gateway's Retry-After.
-MAX_ATTEMPT_COUNT = 30
+MAX_ATTEMPT_COUNT = 8  # A gateway refuses such messages for 5 s after a stall.
 
 
 def get_error_comment(store_response: Dataset) -> str:
