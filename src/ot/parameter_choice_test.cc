@@ -12,6 +12,8 @@ TEST(ParameterChoiceTest, TheTableShrinksOnlyWhileTheCoresLimitTheServer) {
   };
   EXPECT_EQ(choose_name(4, 100), "ferret_b12");
   EXPECT_EQ(choose_name(8, 1000), "ferret_b12");
+  EXPECT_EQ(choose_name(4, 1000), "ferret_b12");
+  EXPECT_EQ(choose_name(14, 5000), "ferret_b11");
   EXPECT_EQ(choose_name(3, 1000), "ferret_b11");
   EXPECT_EQ(choose_name(10, 5000), "ferret_b10");
   EXPECT_EQ(choose_name(4, 10000), "ferret_b9");

@@ -50,6 +50,7 @@ TEST(CostModelTest, ShortGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarge
   const model::Program large = create_branches(100, {27});
   EXPECT_EQ(count_saved_flights(large), 0);
   EXPECT_EQ(count_saved_flights(large, {.round_trip_ms = 100}), 27);
+  EXPECT_EQ(count_saved_flights(large, {.bandwidth_mbit_s = 10'000}), 0);
   EXPECT_EQ(count_saved_flights(create_branches(400, {27}), {.bandwidth_mbit_s = 10'000, .latency_target_ms = 1300}),
             27);
   EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 27);
@@ -59,6 +60,7 @@ TEST(CostModelTest, ShortGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarge
 
 TEST(CostModelTest, LongGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarget) {
   const model::Program large = create_branches(400, {27});
+  EXPECT_EQ(count_saved_flights(large), 0);
   EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 20'000}), -81);
   EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 0);
   EXPECT_EQ(count_saved_flights(create_branches(8, {27}), kNoTarget), 0);
