@@ -212,20 +212,14 @@ Result<RecheckState> recheck_source_pacs(PacsClient& client, const RecheckedRequ
 Result<RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& request,
                                     const std::function<Status(const RecheckState&)>& prepare_note) {
   TWINFER_ASSIGN_OR_RETURN(RecheckState state, recheck_source_pacs(client, request, prepare_note));
-  std::vector<std::string> destinations;
-  for (const wire::Delivery& delivery : request.stored.deliveries()) {
-    const std::string& name = delivery.destination();
-    if (delivery.start_token() != 0 && name.substr(0, name.find('/')) != kPacsDestination) {
-      destinations.push_back(name);
-    }
-  }
+  const std::vector<std::string> destinations = list_copy_destinations(request);
   if (state.is_orphaned() && state.alert() == RecheckState::ALERT_NONE && !destinations.empty() &&
       !request.stored.is_copy_alert_acknowledged()) {
     state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
-    state.set_alert_detail(
-        fmt::format("the PACS no longer has the image under its patient, and its result was sent to {}; correct it "
-                    "there, and then acknowledge this alert",
-                    fmt::join(destinations, ", ")));
+    state.set_alert_detail(fmt::format(
+        "the PACS no longer has the image under its patient, and its result may have been sent to {}; correct it "
+        "there, and then acknowledge this alert",
+        fmt::join(destinations, ", ")));
   }
   return state;
 }

@@ -200,13 +200,16 @@ Decision decide_event(const RefusalEvent& refusal, Records records) {
     version_indexes.push_back(index);
     const bool is_copy = comparison.has_same_key && comparison.has_same_attributes && !comparison.is_ineligible &&
                          (comparison.has_same_input || !comparison.is_input_known);
+    if (!is_copy) {
+      decision.outdated_indexes.push_back(index);
+    }
     if (!is_copy && (comparison.has_same_input || is_undelivered(records[index].report_state))) {
       const bool is_withdrawn = comparison.has_same_input && !refusal.is_erased;
       decision.actions.push_back({index, is_withdrawn ? ActionKind::kWithdraw : ActionKind::kHold});
     }
   }
-  const Status order = decision.actions.empty() ? Status() : check_image_order(refusal, records, version_indexes);
-  return order.is_ok() ? decision : Decision{order};
+  const Status order = check_image_order(refusal, records, version_indexes);
+  return order.is_ok() ? decision : Decision{decision.actions.empty() ? Status() : order};
 }
 
 // Holds each undelivered report whose record satisfies `is_selected`.

@@ -135,6 +135,8 @@ struct Decision {
   // Of the submission's or the move's request.
   Priority priority = Priority::kLive;
   std::optional<HoldCause> hold_cause;
+  std::vector<size_t>
+      outdated_indexes;  // Of the records whose image a refused one corrects, whatever their reports' state.
 };
 
 Decision decide_actions(const Event& event, std::span<const RelatedRecord> records);

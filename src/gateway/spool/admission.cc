@@ -208,6 +208,21 @@ bool is_rejected_image(Transaction& transaction, const wire::ImageIdentifiers& i
                              [&](const auto& note) { return !note || is_rejected_by_note(*note, image, records); });
 }
 
+// `rows` are those of the note's study. The wildcard stands for an unknown list, so it marks no image.
+void mark_rejected_images(Transaction& transaction, wire::Exclusion note, std::span<RequestRow> rows) {
+  note.set_time_us(transaction.get_state().database_time_us());
+  std::vector<RelatedRecord> records;
+  for (const RequestRow& row : rows) {
+    records.push_back(convert_to_record(transaction, row));
+  }
+  for (RequestRow& row : rows) {
+    if (row.stored && std::ranges::count(note.rejected_uids(), row.get_image().sop_instance_uid()) > 0 &&
+        is_rejected_by_note(note, row.get_image(), records)) {
+      mark_image_outdated(transaction, row);
+    }
+  }
+}
+
 std::optional<HoldCause> find_replay_cause(Transaction& transaction, const wire::ImageIdentifiers& image) {
   const wire::SpoolState& state = transaction.get_state();
   if (state.is_restore_open() && transaction.get_tombstones().is_image_cancelled(image)) {
@@ -387,6 +402,9 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
     record_change(transaction, study, "", note.message_id());
     std::vector<RequestRow> rows = load_rows(transaction, list_study_ids(transaction, image));
     reconcile_rows(transaction, RejectionNoteEvent(), rows);
+    if (order.is_ok()) {
+      mark_rejected_images(transaction, note, rows);
+    }
     return order;
   });
   return status.is_ok() ? database_.get_tombstones().sync_outdated_reports() : status;

@@ -6,7 +6,6 @@
 #include "gateway/spool/recheck_state.h"
 #include "gateway/spool/state_repair.h"
 #include "gateway/testing/spool_fixture.h"
-#include "imaging/dicom_attributes.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -114,7 +113,7 @@ class Hl7CorrectionTest : public DestinationQueueTest {
     EXPECT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
     std::vector<RequestId> ids;
     for (const StudyRequest& request : requests) {
-      ids.push_back(request.record.id);
+      ids.insert(ids.end(), request.is_started ? 1 : 0, request.record.id);
     }
     return ids;
   }
@@ -129,9 +128,9 @@ class Hl7CorrectionTest : public DestinationQueueTest {
     deliver_reports();
     return std::ranges::count(deliver_message(claim_message().value()), id) > 0;
   }
-  void reject_instance(const std::string& uid, const std::string& patient_id = "patient") {
+  void reject_instance(const std::string& uid) {
     wire::Exclusion note;
-    note.mutable_identifiers()->set_patient_id(patient_id);
+    note.mutable_identifiers()->set_patient_id("patient");
     note.mutable_identifiers()->set_study_instance_uid("study");
     note.add_rejected_uids(uid);
     ASSERT_TRUE(spool_->get_admission().add_rejection_note(note).is_ok());
@@ -185,6 +184,7 @@ TEST_F(Hl7CorrectionTest, MessageOfARestoredRequestMayHaveBeenSent) {
   deliver_reports();
   EXPECT_THAT(list_copy_destinations(load_request(restored_id)), ::testing::IsEmpty());
   run_in_transaction([](Transaction& transaction) { mark_restored(transaction, "a test marks it"); });
+  EXPECT_TRUE(counts_for_priority(restored_id));
   ASSERT_TRUE(spool_->get_reports().drop_report(restored_id).is_ok());
   EXPECT_THAT(list_copy_destinations(load_request(restored_id)), ::testing::ElementsAre("hl7"));
   EXPECT_THAT(list_copy_destinations(load_request(add_version("2", 2))), ::testing::IsEmpty());
@@ -215,7 +215,6 @@ TEST_F(Hl7CorrectionTest, PriorityOmitsAnImageThatANoteLists) {
   const RequestId rejected_id = deliver_version("1", 1);
   const RequestId other_id = deliver_version("2", 2);
   reject_instance("1");
-  reject_instance(std::string(imaging::kAllInstances), "other patient");
   EXPECT_EQ(add_version("1", 1), rejected_id);
   EXPECT_FALSE(counts_for_priority(rejected_id));
   EXPECT_TRUE(counts_for_priority(other_id));

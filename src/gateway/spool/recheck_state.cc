@@ -47,7 +47,7 @@ std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, 
     if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
       wire::SpooledRequest stored = copy_without_result(transaction, row);
       if (needs_recheck(stored)) {
-        requests.push_back({*id, std::move(stored), row.event_number <= transaction.get_state().uncertain_event_count()});
+        requests.push_back({*id, std::move(stored), may_lack_transmissions(transaction, row)});
       }
     }
   }

@@ -140,10 +140,17 @@ void make_due(UndeliveredReports& reports) {
 
 void record_start(const LeasedReport& report, std::string_view reference, RequestRow& row, wire::Delivery& delivery) {
   row.stored.value().set_report_reference(std::string(reference));
+  row.stored->clear_is_image_outdated();  // Its cause has also held the report, so somebody has released that since.
   delivery.clear_deferral_count();
   delivery.clear_first_deferral_us();
   delivery.set_start_token(report.lease->token);
   delivery.set_is_report_stored(report.is_report_stored);
+}
+
+// An administrator's release overrides the PACS's answer to the query.
+bool is_result_current(const wire::SpooledRequest& stored) {
+  return stored.superseding_id().empty() && !stored.is_withdrawn() && !stored.is_image_outdated() &&
+         (!stored.recheck().is_orphaned() || stored.skips_query());
 }
 
 // Absent if `destination` is being sent the report of another request of the study.
@@ -163,9 +170,9 @@ std::optional<std::vector<StudyRequest>> list_study_requests(Transaction& transa
       return std::nullopt;
     }
     if (Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
-        record.is_ok() && !record->superseding_id && !row.stored->is_withdrawn() &&
-        !has_other_patient(image, row.get_image())) {
-      requests.push_back({*std::move(record), delivery->start_token() != 0});
+        record.is_ok() && is_result_current(*row.stored) && !has_other_patient(image, row.get_image())) {
+      requests.push_back(
+          {*std::move(record), delivery->start_token() != 0 || may_lack_transmissions(transaction, row)});
     }
   }
   return requests;
@@ -394,23 +401,25 @@ Status ReportQueue::drop_report(RequestId id) {
 
 // Other transactions run between the batches, so that leases are renewed.
 Result<size_t> ReportQueue::drop_destination(const std::string& destination) {
-  size_t dropped_count = 0;
-  std::vector<std::string> ids;
-  do {
-    TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
-      ids = transaction.query_ids("SELECT request_id FROM reports WHERE destination = ?1 LIMIT ?2",
-                                  {destination, kReleaseBatchSize});
-      for (RequestRow& row : load_rows(transaction, ids)) {
-        if (row.reports.contains(destination)) {
-          end_delivery(transaction, row, destination, ReportState::kDropped);
-          save_row(transaction, row);
-          ++dropped_count;
-        }
-      }
-      transaction.get_mutable_state().mutable_report_outages()->erase(destination);
+  std::vector<TombstoneBatch> batches;
+  for (std::vector<std::string> ids; batches.empty() || ids.size() == kReleaseBatchSize;) {
+    TWINFER_RETURN_IF_ERROR(database_.run_read([&](Transaction& transaction) {
+      ids = transaction.query_ids(
+          "SELECT request_id FROM reports WHERE destination = ?1 AND request_id > ?2 ORDER BY request_id LIMIT ?3",
+          {destination, ids.empty() ? "" : ids.back(), kReleaseBatchSize});
       return Status();
     }));
-  } while (ids.size() == kReleaseBatchSize);
+    TombstoneBatch& batch = batches.emplace_back();
+    for (const std::string& id : ids) {
+      batch.emplace_back(create_tombstone(wire::Tombstone::DROPPED_DELIVERY, id + destination)).set_cause(destination);
+    }
+  }
+  size_t dropped_count = 0;
+  TWINFER_RETURN_IF_ERROR(
+      database_.get_tombstones().add_tombstones(batches, [&](Transaction& transaction, size_t batch_index) {
+        dropped_count += batches[batch_index].size();
+        transaction.get_mutable_state().mutable_report_outages()->erase(destination);
+      }));
   return dropped_count;
 }
 

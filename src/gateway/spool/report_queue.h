@@ -56,10 +56,10 @@ struct Backlog {
   size_t overdue_count = 0;
 };
 
-// Another request of the same study and patient that is neither superseded nor withdrawn.
+// Another request of the same study and patient whose result is not known to be outdated.
 struct StudyRequest {
   RequestRecord record;
-  bool is_started = false;  // The PACS has confirmed its image for the same destination.
+  bool is_started = false;  // Its transmission to the same destination has started, or may have before a restore.
 };
 
 // Thread-safe. Every method blocks on the database.

@@ -168,6 +168,8 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
   switch (action.kind) {
     case kConfirm:
       record_submission(transaction, row.stored.value(), std::get<SubmissionEvent>(event));
+      row.stored->set_is_image_outdated(row.stored->is_image_outdated() &&
+                                        std::get<SubmissionEvent>(event).is_rejected);
       break;
     case kRaisePriority:
       raise_priority(transaction, row, submitted->stored);
@@ -259,6 +261,11 @@ bool end_request(Transaction& transaction, RequestRow& row, const Result<Logits>
   return is_first_outcome;
 }
 
+void mark_image_outdated(Transaction& transaction, RequestRow& row) {
+  row.stored.value().set_is_image_outdated(true);
+  save_row(transaction, row);
+}
+
 void append_history(RequestRow& row, const wire::EvaluationHistory& addition) {
   if (!has_no_outcome(row)) {
     return;
@@ -277,9 +284,13 @@ void append_history(RequestRow& row, const wire::EvaluationHistory& addition) {
   }
 }
 
+bool may_lack_transmissions(Transaction& transaction, const RequestRow& row) {
+  return row.event_number <= transaction.get_state().uncertain_event_count();
+}
+
 std::string find_report_reference(Transaction& transaction, const RequestRow& row) {
   if (!row.stored || !row.stored->report_reference().empty() || row.reports.empty() || !row.delivery_context ||
-      row.event_number > transaction.get_state().uncertain_event_count()) {
+      !may_lack_transmissions(transaction, row)) {
     return row.stored ? row.stored->report_reference() : "";
   }
   const Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
@@ -329,6 +340,9 @@ Decision reconcile_rows(Transaction& transaction, const Event& event, std::span<
   }
   for (const Action& action : decision.actions) {
     apply_action(transaction, event, action, rows[action.record_index], submitted);
+  }
+  for (const size_t index : decision.outdated_indexes) {
+    mark_image_outdated(transaction, rows[index]);
   }
   return decision;
 }

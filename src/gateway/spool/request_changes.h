@@ -23,6 +23,8 @@ void append_history(RequestRow& row, const wire::EvaluationHistory& addition);
 // Sets `is_image_outdated` of an undamaged record, and saves `row`.
 void mark_image_outdated(Transaction& transaction, RequestRow& row);
 
+// Whether a restore may have lost the record of a transmission of the request's report.
+bool may_lack_transmissions(Transaction& transaction, const RequestRow& row);
 // The request's `report_reference`, or that of an undelivered report which may have been sent after a restored backup.
 std::string find_report_reference(Transaction& transaction, const RequestRow& row);
 // The record with that reference, and without anything of its result. Empty if it is damaged.
