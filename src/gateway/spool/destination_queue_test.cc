@@ -211,6 +211,15 @@ TEST_F(Hl7CorrectionTest, DropOfADestinationSurvivesARestore) {
   EXPECT_EQ(claim_report().value().record.id, id);
 }
 
+TEST_F(Hl7CorrectionTest, DropOfADestinationCoversSeveralBatches) {
+  constexpr size_t kImageCount = 65;
+  for (size_t index = 0; index < kImageCount; ++index) {
+    ASSERT_TRUE(spool_->get_admission().add_request(create_version(std::to_string(index), 1)).is_ok());
+  }
+  EXPECT_EQ(*spool_->get_reports().drop_destination("hl7"), kImageCount);
+  EXPECT_EQ(*spool_->get_reports().drop_destination("hl7"), 0);
+}
+
 TEST_F(Hl7CorrectionTest, PriorityOmitsAnImageThatANoteLists) {
   const RequestId rejected_id = deliver_version("1", 1);
   const RequestId other_id = deliver_version("2", 2);

@@ -406,7 +406,7 @@ Result<size_t> ReportQueue::drop_destination(const std::string& destination) {
     TWINFER_RETURN_IF_ERROR(database_.run_read([&](Transaction& transaction) {
       ids = transaction.query_ids(
           "SELECT request_id FROM reports WHERE destination = ?1 AND request_id > ?2 ORDER BY request_id LIMIT ?3",
-          {destination, ids.empty() ? "" : ids.back(), kReleaseBatchSize});
+          {destination, ids.empty() ? RequestId().to_bytes() : ids.back(), kReleaseBatchSize});
       return Status();
     }));
     TombstoneBatch& batch = batches.emplace_back();
