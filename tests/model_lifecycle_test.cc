@@ -62,6 +62,13 @@ TEST_F(ModelLifecycleTest, AVersionIsUnavailableAndNotUnknownWhileItIsLoadedOrCo
   expect_query_errors(ErrorCode::kNotFound);
 }
 
+TEST_F(ModelLifecycleTest, OnlyTheOwnerGetsTheDigestOfAVersionsLabels) {
+  publish_versions();
+  EXPECT_NE(list_models().versions.at(second_[0].version->id).label_digest, "");
+  use_vendor(other_vendor_);
+  EXPECT_EQ(list_models().versions.at(second_[0].version->id).label_digest, "");
+}
+
 TEST_F(ModelLifecycleTest, ARenewalSkipsOtherVendorsRecordsAndUndoesNoLaterActivation) {
   publish_versions();
   const client::ModelListing listing = list_models();

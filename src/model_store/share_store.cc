@@ -395,19 +395,21 @@ bool ShareStore::is_owner(const std::string& organisation, ModelVersionId versio
   return model != nullptr && catalog_.get_records().find_owner(model->version->manifest.name) == organisation;
 }
 
-void ShareStore::list_versions(wire::ModelInventory& inventory, bool is_for_vendor) const {
+void ShareStore::list_versions(wire::ModelInventory& inventory,
+                               const std::optional<std::string>& vendor_organisation) const {
   for (const auto& [version_id, model] : catalog_.get_versions()) {
     wire::StoredVersion& version = *inventory.add_versions();
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
     version.set_needs_compilation(!model::describe_compilation_advice(model->version->manifest).empty());
-    if (is_for_vendor) {
+    // The digest would confirm another vendor's guess of the labels.
+    if (vendor_organisation && is_owner(*vendor_organisation, version_id)) {
       version.set_label_digest(model::compute_label_digest(model->version->manifest));
     }
     // The vendor may still activate a version whose retirement is unverifiable.
-    version.set_is_retired(
-        is_for_vendor ? catalog_.find_retirement(*model->version) != nullptr
-                      : catalog_.get_records().find_stored_retirement(version.model_name(), version_id) != nullptr);
+    version.set_is_retired(vendor_organisation ? catalog_.find_retirement(*model->version) != nullptr
+                                               : catalog_.get_records().find_stored_retirement(version.model_name(),
+                                                                                               version_id) != nullptr);
     if (const auto entry = share_byte_counts_.find(version_id); entry != share_byte_counts_.end()) {
       version.set_share_byte_count(entry->second);
     }

@@ -52,7 +52,7 @@ class ShareStore {
   // False for a version that is not stored.
   bool is_owner(const std::string& organisation, ModelVersionId version_id) const;
   // Adds the stored versions.
-  void list_versions(wire::ModelInventory& inventory, bool is_for_vendor) const;
+  void list_versions(wire::ModelInventory& inventory, const std::optional<std::string>& vendor_organisation) const;
 
   // Deletes each stored version whose retirement is forced.
   void update_retention();

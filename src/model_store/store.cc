@@ -45,7 +45,7 @@ void ModelStore::load_contents() {
 
 wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>& vendor_organisation) const {
   wire::ModelInventory inventory;
-  shares_.list_versions(inventory, /*is_for_vendor=*/vendor_organisation.has_value());
+  shares_.list_versions(inventory, vendor_organisation);
   records_.list_records(inventory, vendor_organisation);
   if (vendor_organisation) {
     registers_.list_ballot_numbers(inventory, *vendor_organisation);
