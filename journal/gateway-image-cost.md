@@ -62,8 +62,12 @@ Models shared a decoding only if their whole preprocessing was equal, which two 
 decodes once for each windowing among them. The gateway therefore resolves all versions before it decodes. If that call crashes or exhausts its memory,
 all its models refuse the file.
 
+With five models that each crop another fraction, an image took 180 ms, against 1,102 ms in release 0.2.1. With one model it took 87 to 93 ms in three runs, against
+166 to 174 ms. [Performance](../docs/performance.md#gateways) has the conditions. No rate was measured on idle cores.
+
 ## What remains
 
+- Before the new preview codec, an image took 129 ms as RLE, 171 ms as 12-bit JPEG, 187 ms as lossless JPEG, 550 ms as JPEG-LS, and 351 or 1,438 ms as lossy or lossless JPEG 2000.
 - The codec's library dominates a compressed file. GDCM's lossless JPEG took half of such an image's time, and OpenJPEG nearly all of it.
 - The worker zeroes 45 MB: the file, DCMTK's copy and the samples. A stream that lets DCMTK load the pixels on demand would save about 5 ms, but it
   changes how a truncated file is detected.
