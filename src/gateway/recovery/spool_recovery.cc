@@ -171,11 +171,14 @@ int64_t count_used_bytes(const SalvagedRequest& request) {
   const auto get_sealed_size = [](size_t size) { return int64_t(size == 0 ? 0 : size + SpoolKey::kSealOverheadBytes); };
   const RequestContents& contents = request.contents;
   const bool is_pending = RequestState(contents.stored.state()) == RequestState::kPending;
+  // Each undelivered report has a copy of the context. A record of format 4 lists no delivery.
+  const int64_t context_count = std::max<int64_t>(
+      std::ranges::count(contents.stored.deliveries(), wire::REPORT_OUTCOME_UNSPECIFIED, &wire::Delivery::outcome), 1);
   return kRowOverheadBytes + int64_t(contents.stored.ByteSizeLong() + SpoolKey::kSealOverheadBytes) +
          (is_pending ? get_sealed_size(contents.encoded_input.size()) : 0) +
-         (request.has_no_report
-              ? 0
-              : get_sealed_size(contents.delivery_context.size()) + get_sealed_size(contents.preview.size()));
+         (request.has_no_report ? 0
+                                : context_count * get_sealed_size(contents.delivery_context.size()) +
+                                      get_sealed_size(contents.preview.size()));
 }
 
 // Adds the ids of lost records. Returns false if more may be lost: the authenticated state counts the bytes of all

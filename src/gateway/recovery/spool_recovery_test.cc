@@ -135,6 +135,18 @@ TEST_F(SpoolRecoveryTest, DamagedHeadersOfAllTableLeavesLoseNothing) {
   EXPECT_THAT(*spool_->get_documents().list_documents("kind"), ElementsAre(std::pair("key", "value")));
 }
 
+TEST_F(SpoolRecoveryTest, UndeliveredReportsForSeveralDestinationsAreNoLoss) {
+  NewRequest request = create_request({.delivery_context = "report"});
+  request.routes = {{.destination = "first"}, {.destination = "second"}};
+  ASSERT_TRUE(spool_->get_admission().add_request(request).is_ok());
+  end_pending_requests();
+  ASSERT_EQ(spool_->run_maintenance()->undelivered_count, 2);
+  spool_.reset();
+  const RecoverySummary summary = *recover_spool(options_);
+  EXPECT_TRUE(summary.incomplete_requests.empty());
+  EXPECT_FALSE(summary.has_unlisted_loss);
+}
+
 TEST_F(SpoolRecoveryTest, RepetitionReportsTheLossOfAReportUntilTheSpoolIsOpened) {
   send_image("A", 1);
   end_pending_requests();

@@ -151,6 +151,29 @@ Status add_other_patients_copies(SpoolDatabase& database, const wire::ImageIdent
   });
 }
 
+// Those under the request's patient that list its image, or may have listed it.
+Status add_image_exclusions(SpoolDatabase& database, const FoundRequest& request, SearchResult& result) {
+  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+  if (image.sop_instance_uid().empty()) {
+    return {};
+  }
+  return database.run_read([&](Transaction& transaction) {
+    const std::vector<std::string> ids =
+        list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid());
+    const std::vector<std::optional<wire::Exclusion>> exclusions = load_exclusions(transaction, ids);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      const std::optional<wire::Exclusion>& exclusion = exclusions[index];
+      if (exclusion && exclusion->submission_count() > 0 && !has_other_patient(exclusion->identifiers(), image)) {
+        const std::set<std::string> uids = list_erased_uids(*exclusion);
+        if (uids.contains(image.sop_instance_uid()) || uids.contains(get_study_wildcard(image))) {
+          result.exclusions[ids[index]] = *exclusion;
+        }
+      }
+    }
+    return Status();
+  });
+}
+
 Status add_related_requests(SpoolDatabase& database, SearchResult& result) {
   TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, result));
   for (const FoundRequest& request : result.requests) {
@@ -269,9 +292,9 @@ Result<std::map<RequestId, std::string>> compute_study_digests(SpoolDatabase& da
 }
 
 TombstoneBatch create_exclusion_erasure(SpoolDatabase& database, const std::string& id,
-                                        const wire::Exclusion& exclusion) {
+                                        const wire::Exclusion& exclusion, bool refuses_images) {
   TombstoneBatch batch = {create_tombstone(wire::Tombstone::ERASED_EXCLUSION, id, exclusion.time_us())};
-  for (const std::string& uid : list_erased_uids(exclusion)) {
+  for (const std::string& uid : refuses_images ? list_erased_uids(exclusion) : std::set<std::string>()) {
     database.get_tombstones().append_image_tombstone(wire::Tombstone::ERASED_IMAGE,
                                                      exclusion.identifiers().patient_id(), uid, batch);
   }
@@ -366,6 +389,9 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
   }
   if (!selects_id) {
     TWINFER_RETURN_IF_ERROR(add_related_requests(database, result));
+  } else if (!result.requests.empty()) {
+    result.are_exclusions_selected = false;
+    TWINFER_RETURN_IF_ERROR(add_image_exclusions(database, result.requests[0], result));
   }
   std::ranges::stable_sort(result.requests, {},
                            [](const FoundRequest& request) { return request.stored.acceptance_time_us(); });
@@ -416,7 +442,7 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   std::vector<TombstoneBatch> further_batches;
   further_batches.reserve(matches.exclusions.size() + 1);
   for (const auto& [id, exclusion] : matches.exclusions) {
-    further_batches.push_back(create_exclusion_erasure(database, id, exclusion));
+    further_batches.push_back(create_exclusion_erasure(database, id, exclusion, matches.are_exclusions_selected));
   }
   if (!matches.selection_tombstones.empty()) {
     further_batches.push_back(std::exchange(matches.selection_tombstones, {}));

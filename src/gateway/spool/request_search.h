@@ -33,6 +33,8 @@ struct SearchResult {
   // Oldest first. Unless a request id is selected, also those that they supersede, which may name a wrong patient.
   std::vector<FoundRequest> requests;
   std::map<std::string, wire::Exclusion> exclusions;  // By id.
+  // Otherwise they are those of a selected request's image, and an erasure does not refuse their other images.
+  bool are_exclusions_selected = true;
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
   std::map<std::string, std::string> report_outages;  // By destination.
   uint64_t clock_us = 0;                              // Of the search.

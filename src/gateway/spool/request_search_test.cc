@@ -69,6 +69,40 @@ TEST_F(RequestSearchTest, ErasureRemovesRequestsInEveryStateAndRestoresTheCounte
   run_in_transaction([](Transaction& transaction) { EXPECT_EQ(transaction.get_state().used_bytes(), 0); });
 }
 
+TEST_F(RequestSearchTest, ErasureByIdIncludesTheExclusionsOfItsImageUnderItsPatient) {
+  const auto create_image = [](const std::string& patient_id, const std::string& uid) {
+    wire::ImageIdentifiers image;
+    image.set_patient_id(patient_id);
+    image.set_study_instance_uid("1");
+    image.set_sop_instance_uid(uid);
+    return image;
+  };
+  const auto exclude_image = [&](const wire::ImageIdentifiers& image, const std::string& cause) {
+    wire::Exclusion exclusion;
+    *exclusion.mutable_identifiers() = image;
+    exclusion.set_cause(cause);
+    exclusion.set_is_temporary(false);
+    run_in_transaction([&](Transaction& transaction) { store_exclusion(transaction, exclusion); });
+  };
+  exclude_image(create_image("patient", "1.1"), "view");
+  exclude_image(create_image("patient", "1.2"), "view");
+  exclude_image(create_image("patient", "1.3"), "body part");
+  exclude_image(create_image("other", "1.1"), "view");
+  NewRequest request = create_request({});
+  *request.origin.mutable_identifiers() = create_image("patient", "1.1");
+  ASSERT_TRUE(spool_->get_admission().add_request(request).is_ok());
+
+  SpoolDatabase& database = spool_->get_database();
+  const SearchResult matches = *find_requests(database, {IdentifierKind::kRequestId, request.record.id.to_bytes()});
+  ASSERT_TRUE(matches.check_single_patient().is_ok());
+  ASSERT_TRUE(erase_requests(database, matches).is_ok());
+  const SearchResult remaining = find_patient("patient");
+  ASSERT_EQ(remaining.exclusions.size(), 1);
+  EXPECT_EQ(remaining.exclusions.begin()->second.cause(), "body part");
+  EXPECT_EQ(find_patient("other").exclusions.size(), 1);
+  EXPECT_TRUE(database.get_tombstones().check_image(create_image("patient", "1.2")).is_ok());
+}
+
 TEST_F(RequestSearchTest, ErasureIncludesACorrectionThatFollowsItsSearch) {
   const auto add_image = [&](const std::string& uid, uint64_t input_seed) {
     NewRequest request = create_request({.identity = {uid, uid}, .input_seed = input_seed});
