@@ -86,6 +86,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Compiling smooth activations and products](smooth-activations.md)
 - [Width classes in the stem](stem-classes.md)
 - [Networks that amplify perturbations](unstable-networks.md)
+- [Fewer flights and bytes for transformers](transformer-rewrites.md)
+- [Attention in windows](windowed-attention.md)
 
 ## Sessions, transport and memory
 
