@@ -45,3 +45,7 @@ None exposes a scan, a weight or a score to a server.
 | The shifted-key attack on matrix triples | The test that the design review required now exists, with a mutant |
 | Attention biases, constant queries, centering and pruning | Accepted. Biases and queries are secret parameters. The manifest shows only bit counts of them, and the windows' offsets, which the security page lists |
 | The size of the counts by device | Accepted. It does not depend on a result, and a test shows that |
+
+## Afterwards
+
+The developers fixed findings 1 to 3, with a test for 1 and the mutant `unhashed_root_key` for 2. Finding 4 is open. The reviewer has not seen these changes.

@@ -147,6 +147,18 @@ Each row is one run, and every result was exact. 40 of 42 servers asked for the 
 3. Not run. Without a rate per pair that holds 3 s, there is no figure for 64 pairs to keep.
 
 We expected the pools to bind first, as on one machine, where an earlier commit had a median of 1.8 s at a similar load. Here the latency binds. An idle scan already takes
-0.25 s more than predicted, and load adds 0.2 to 0.55 s. Under load, `top` showed 0.43 cores for a machine's tunnel and 0.2 for its supervisor, so four workers compete with the
-process that carries their packets, in each of 91 flights. That is a likely cause, and not a measured one: no scan was traced. Release 0.2.0 had 80 flights, and a p99 of 2.4 s on Zen 5 machines
-at a third of this load. The next runs should trace late scans, and try fewer flights and one worker fewer.
+0.25 s more than predicted, and load adds 0.2 to 0.55 s. Under load, `top` showed 0.43 cores for a machine's tunnel and 0.2 for its supervisor.
+
+We then guessed that the 91 flights were too many, and tried six pairs on Zen 5 machines (family 26). Their hosts were contended: `top` showed 0 to 27% steal time, and the same OT
+took 8 to 35 ns. Each row is one run, in this order. The loads had the same 241 arrivals in 45 s, and every result was exact.
+
+| Build | Flights | Under load: p50; p99, s | Late | Idle: median of 9, s |
+|---|---|---|---|---|
+| `8065483b` | 91 | 2.43; 3.63 | 19 | 1.94 |
+| The same with `latency_target_s = 2.2` in `[link]` | 75 | 2.43; 3.74 | 24 | 1.78 |
+| `8065483b` again | 91 | 2.25; 3.50 | 8 | 1.95 |
+| Release 0.2.1 | | 2.33; 4.90 | 28 | 1.93 |
+
+Fewer flights shorten an idle scan, but not a loaded one, so that guess is not supported. Release 0.2.1 misses too, so the miss is no regression. A first run of `8065483b`, with other
+arrivals and 30 s after the publication, had 2.71 and 4.31 s, probably because the pools were still filling. The cause of the delay under load is unknown: no scan was traced, and we did not
+separate the tunnels and the hosts from the product. The next run should trace late scans.

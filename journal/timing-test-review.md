@@ -62,3 +62,8 @@ Names omit `test_`, and long ones are shortened.
 | Known answers, costs and flight counts | Accepted: exact values of an unreleased version |
 | A position bias is no longer refused; the preview's codecs; renamed interfaces | Accepted: the bias has accuracy tests, and three other refusals replace its case |
 | The alert on undelivered reports is by destination; usage is written after 0.1 s | Stricter. The usage page now states what a crash loses |
+
+## Afterwards
+
+The developers applied the remedies for objections 1 to 3. The planner's test and the two expected failures are open. The reviewer has not seen these changes, nor the removal of the
+summaries' tests with [that output](destinations.md#summaries).
