@@ -3,25 +3,29 @@
 ## Problem
 
 The [OT stream](ot-stream.md), the [syndrome check](ot-syndrome-check.md), the [smaller LPN tables](lpn-set-choice.md), the
-[deep pool](deep-pool.md) and [short fractions](short-fractions.md) were each measured alone. These runs measure whole scans with
-all of them, so they do not separate the changes' gains.
+[deep pool](deep-pool.md) and [short fractions](short-fractions.md) were each measured alone. The first series (`3491e737` and `ab4c1b80`)
+measures whole scans with all of them. The second (`d4adbaba`) adds [carry networks](carry-networks.md), the [OT kernels](ot-roofline.md) and
+the [savings outside the OTs](server-profile.md). Neither separates the changes' gains.
 
 ## Method
 
-Release 0.2.1 (`7dd6bfc`) and `3491e737` alternated three times on an otherwise idle VM with 32 Zen 3 cores (AMD family 25). Each
-compiled ResNet-18 with its own binary, and ran with default settings, without dealers, through the shaper with a 30 ms round trip.
-Both ran the later commit's script, with the seeds 7301 to 7303:
+Release 0.2.1 (`7dd6bfc`) and the later commit alternated three times on an otherwise idle VM with 32 Zen 3 cores (AMD family 25). Each
+series had its own VM. Each build compiled ResNet-18 with its own binary, and ran with default settings, without dealers, through the shaper
+with a 30 ms round trip. Both ran the later commit's script, with the seeds 7301 to 7303 in the first series and 9511 to 9513 in the second.
+The second called the script's functions from a wrapper, which also read the LPN choice from the servers' logs.
 
 ```
 scripts/bench pair/capacity.py --binary BINARY --model MODEL --scans test/ --steps 0 --saturated-s 27 --seed SEED \
   --server-cores 14 --bandwidth-mbit-s 5000   # or: --pairs 3 --server-cores 4 --bandwidth-mbit-s 1000
 ```
 
-Every result equalled the reference. A window is the last 21 to 22 s of an overload, in which a pool held at most 0.5 bundles on
-average, and no triples. So the rate includes all generation. The windows are short: they hold 42 to 137 scans. CPU time and bytes
+Every result equalled the reference. A window is the last 21 to 22 s of an overload, in which a pool held at most 0.6 bundles on
+average, and no triples. So the rate includes all generation. The windows are short: they hold 42 to 173 scans. CPU time and bytes
 are those of the busier party. The bytes follow from the link's use and the rate, and exclude TLS.
 
-## All runs
+## Saturated runs
+
+### First series
 
 | Pairs | Build | Scans/s | Core-s per server and scan | Cores idle, % | Link idle, % | MB per scan, one way | Peak resident, GiB |
 |---|---|---|---|---|---|---|---|
@@ -30,29 +34,103 @@ are those of the busier party. The bytes follow from the link's use and the rate
 | Three, 4 cores, 1 Gbit/s | 0.2.1 | 2.01, 1.99, 1.96 | 5.74, 5.80, 5.90 | 4, 4, 4 | 74, 74, 74 | 49, 49, 50 | 1.0 |
 | | `3491e737` | 4.41, 4.48, 4.66 | 2.59, 2.53, 2.32 | 5, 5, 10 | 33, 32, 28 | 57, 57, 58 | 1.4 |
 
+It missed both targets of the large pair, with 1.79 times the rate and 0.65 of the CPU time. The small pairs had 2.25 times the rate and
+0.44 of the CPU time.
+
+CPU time limited both sizes: the cores were 90 to 95% busy, and the links 62 to 72%. At 2.12 core-s per scan, 14 cores without idle time would
+have served 6.6 scans/s, so scheduling alone could not reach twice 0.2.1's rate. A scan sent 16% more bytes than in 0.2.1 on the small pairs,
+and 10% more on the large one. These runs did not record the LPN tables. At 57 MB, 1 Gbit/s carries 2.2 scans/s, and at 65 MB, 5 Gbit/s carries 9.7.
+
+Both builds sent 7 to 9 MB more per scan on the large pair than on the small ones. That was the cost model's choice for 5 Gbit/s:
+shorter gates, which send more and take 82M OTs instead of 113M. [Carry networks](carry-networks.md) changed it.
+
+### Second series
+
+| Pairs | Build | Scans/s | Core-s per server and scan | Cores idle, % | Link idle, % | MB per scan, one way | Peak resident, GiB | LPN table, MiB |
+|---|---|---|---|---|---|---|---|---|
+| One, 14 cores, 5 Gbit/s | 0.2.1 | 3.65, 3.55, 3.40 | 2.92, 3.03, 3.15 | 24, 23, 23 | 66, 66, 68 | 59, 59, 58 | 1.3 | |
+| | `d4adbaba` | 7.98, 7.24, 7.65 | 1.65, 1.85, 1.72 | 6, 4, 6 | 31, 43, 34 | 54, 50, 54 | 3.1 | 4, 8, 4 |
+| Three, 4 cores, 1 Gbit/s | 0.2.1 | 2.54, 2.17, 2.10 | 4.50, 5.33, 5.50 | 5, 4, 4 | 66, 71, 74 | 50, 50, 47 | 1.0 | |
+| | `d4adbaba` | 5.87, 5.82, 5.66 | 1.65, 1.69, 1.81 | 19, 18, 15 | 19, 19, 21 | 52, 52, 52 | 1.5 | 4, 4, 4 |
+
+The host became busier. In the third round, the virtual CPUs waited 67 s in all for it under 0.2.1, and 28 s under `d4adbaba`, whose round
+includes the steady runs. In the other rounds they waited under 5 s. 0.2.1's medians are 4 and 9% above those of the first series, so the VMs may
+explain a part of the difference between the series.
+
+**The choice of the LPN table is not repeatable.** At its three starts, the large pair's leader measured 15.3, 16.9 and 13.0 ns per OT with 4 MiB,
+and 22.5, 17.5 and 16.4 with 8 MiB. At the second, both servers chose 8 MiB. That run was the slowest: against the mean of the other two, it had 7% fewer
+scans, 10% more CPU time and 8% fewer bytes per scan. It is one run, and no run fixed the table with `lpn_table_mib`.
+
+## Steady runs
+
+`capacity.py --saturated-s 0 --rates R --duration-s D`, starting with full pools. Each row is one run, and no scan was refused. Pool levels are per
+pair, early and late in the run's last two thirds. *Small* and *large* are the sizes above.
+
+| Build | Pairs | Rate (offered) | Duration, s | Seed | p50, s | p99, s | Core-s per scan | Cores; link idle, % | Bundles | Triples | Peak GiB | Holds |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.2.1 | 1 large | 2.7 (2.54) | 120 | 8462 | 1.20 | 1.29 | 3.02 | 44; 76 | 7.0, 8.5 | No metric | 2.4 | Yes |
+| `ab4c1b80` | 1 large | 4.8 (4.93) | 120 | 8432 | 1.27 | 1.53 | 2.03 | 27; 48 | 43.1, 41.5 | 91.2, 86.9 | 9.3 | Yes |
+| `ab4c1b80` | 1 large | 5.5 (5.73) | 120 | 8452 | 1.27 | 1.54 | 2.00 | 20; 43 | 42.5, 41.9 | 90.0, 88.9 | 9.3 | Yes |
+| `d4adbaba` | 1 large | 6.73 (6.26) | 100 | 9613 | 1.56 | 1.67 | 1.66 | 25; 46 | 43.0, 42.8 | 89.4, 90.1 | 7.8 | Yes |
+| `ab4c1b80` | 3 small | 3.2 (3.28) | 120 | 8422 | 1.77 | 2.22 | 2.52 | 30; 50 | 46.8, 46.8 | 94.8, 94.8 | 6.3 | Yes |
+| `ab4c1b80` | 3 small | 3.9 (3.78) | 120 | 8442 | 1.86 | 2.26 | 2.53 | 18; 42 | 46.0, 45.1 | 93.5, 89.4 | 6.3 | No: the triples fell by 4.1, and the script allows 1.5 |
+| `d4adbaba` | 3 small | 5.12 (4.75) | 108 | 9613 | 1.93 | 2.46 | 1.94 | 23; 35 | 46.0, 45.7 | 93.7, 93.0 | 6.6 | Yes |
+
+The held rates are lower bounds, because no bisection was run. So they give no ratio between builds. The runs of `d4adbaba` used the clusters of its third
+saturated runs, and were cut from 120 s to fit the VM's time. They aimed at 0.88 of the saturated median, but their common seed offered 7% fewer
+scans. **So they show 6.26 and 4.75 scans/s, 0.82 of saturation.** In the runs at 3.2 and 4.8, the virtual CPUs waited 35 and 22 s for the host, and in
+the first series' others under 6 s.
+
+The large pair's median latency rose by 0.29 s between the series. That agrees with the 22 more flights that carry networks take on 5 Gbit/s.
+
+## Idle latency
+
+`run.py two_party/one_pair@0`: one small pair, and nine scans in one run per row. The second series' two runs were concurrent, on disjoint cores.
+
+| Series | Build | Median, s | Slowest, s | First scan after publication, s |
+|---|---|---|---|---|
+| First | 0.2.1 | 1.52 | 1.53 | 4.53 |
+| | `ab4c1b80` | 1.65 | 1.66 | 3.62 |
+| Second | 0.2.1 | 1.50 | 1.54 | 4.75 |
+| | `d4adbaba` | 1.66 | 1.68 | 3.51 |
+
+## `twinfer plan`
+
+The predictions of `d4adbaba` for one pair, given only the cores and the bandwidth, against the saturated medians. Its defaults were `--ot-ns 11`, which is
+meant for Zen 5, and `--lpn-table-mib 32`.
+
+| Pair | | Scans/s | Core-s per scan | MB per scan |
+|---|---|---|---|---|
+| Large | Measured | 7.65 | 1.72 | 53.9 |
+| | Defaults | 10.2 (+33%) | 1.34 (-22%) | 45.2 (-16%) |
+| | `--lpn-table-mib 4` | 9.96 (+30%) | 1.37 (-20%) | 54.1 (0%) |
+| Small | Measured, a third of three | 1.94 | 1.69 | 52.1 |
+| | Defaults | 2.59 (+34%) | 1.41 (-17%) | 42.1 (-19%) |
+| | `--lpn-table-mib 4` | 2.11 (+9%) | 1.44 (-15%) | 51.6 (-1%) |
+
+With the right table, the bytes are right, and the CPU time is too low. The small pair's idle latency is predicted as 1.63 s, against 1.66.
+
 ## Against the targets
 
-Ratios are of medians.
+For `d4adbaba`. Ratios are of medians, and those of the three rounds follow in parentheses.
 
 | Target | Measured | Outcome |
 |---|---|---|
-| The large pair's saturated rate is twice that of 0.2.1 | 1.79 times | **Missed** |
-| The large pair's CPU time per scan is at most 0.6 of 0.2.1's | 0.65 | **Missed** |
-| The small pairs' CPU time per scan is at most 0.6 of 0.2.1's | 0.44, at 2.25 times the rate | Met |
-| Three small pairs hold 6.6 scans/s for 300 s on Zen 5 | They saturate at 4.48 on Zen 3 | **Missed** on Zen 3; Zen 5 not measured |
-| The large pair holds 9 scans/s on Zen 5 | It saturates at 6.09 on Zen 3 | **Missed** on Zen 3; Zen 5 not measured |
-| An idle scan takes at most 1.85 s. The fine-tuned ResNet-18, a link with loss and the dealers' mode are no slower. `twinfer plan` is within 15% | Not in these runs | Not shown |
+| The large pair's saturated rate is twice that of 0.2.1 | 2.15 times (2.19, 2.04, 2.25) | Met |
+| The large pair's CPU time per scan is at most 0.6 of 0.2.1's | 0.57 (0.57, 0.61, 0.55) | Met by the medians; missed in the round with 8 MiB |
+| The small pairs' CPU time per scan is at most 0.6 of 0.2.1's | 0.32 (0.37, 0.32, 0.33), at 2.68 times the rate | Met |
+| Three small pairs hold 6.6 scans/s for 300 s on Zen 5 | On Zen 3 they saturate at 5.82, and held 4.75 for 108 s | **Missed** on Zen 3; Zen 5 not measured |
+| The large pair holds 9 scans/s on Zen 5 | On Zen 3 it saturates at 7.65, and held 6.26 for 100 s | **Missed** on Zen 3; Zen 5 not measured |
+| An idle scan takes at most 1.85 s | 1.66 s | Met, but 11% slower than 0.2.1 |
+| `twinfer plan` is within 15% | With its defaults, 33 and 34% too many scans/s | **Missed** |
+| The fine-tuned ResNet-18, a link with loss and the dealers' mode are no slower | Not in these runs | Not shown |
 
 ## Which limit binds
 
-**CPU time, on both sizes.** The cores are 90 to 95% busy, and the links 62 to 72%. At 2.12 core-s per scan, 14 cores without idle
-time would serve 6.6 scans/s, still less than twice 0.2.1's rate. So scheduling alone cannot reach that target. These runs took no
-profile, so they do not say how the time divides between OTs, triples and the online phase.
+**The large pair: CPU time.** Its cores are 94 to 96% busy, and its link 57 to 69%. At 1.72 core-s per scan, 14 cores without idle time would
+serve 8.1 scans/s. 9 scans/s need at most 1.56 core-s. At 54 MB, the link carries 11.6.
 
-**The link is next, and it is nearer than before.** A scan sends 16% more bytes on the small pairs, and 10% more on the large one.
-A smaller LPN table trades bytes for CPU time, but these runs did not record the sessions' tables. At 57 MB, 1 Gbit/s carries 2.2
-scans/s, against 2.5 in 0.2.1. So with these bytes, three small pairs could serve 6.6 scans/s only on full links, whatever their
-processor. At 65 MB, 5 Gbit/s carries 9.7.
-
-Both builds send 7 to 9 MB more per scan on the large pair than on the small ones. That was the cost model's choice for 5 Gbit/s:
-shorter gates, which send more and take 82M OTs instead of 113M. [Carry networks](carry-networks.md) changed it.
+**The small pairs: neither resource is full, and both are near.** Their cores are 81 to 85% busy, and their links 79 to 81%. The CPU time allows 7.1
+scans/s for the three, and the bytes 7.2. They reach 0.82 of the lower bound. In the first series, with more room on the links, the cores were 90 to 95% busy.
+That suggests that cores and link wait for each other, but no run traced it. 6.6 scans/s need 92% of the links at these bytes, whatever the
+processor. A larger LPN table sends less, and needs faster cores.
