@@ -110,6 +110,9 @@ meant for Zen 5, and `--lpn-table-mib 32`.
 
 With the right table, the bytes are right, and the CPU time is too low. The small pair's idle latency is predicted as 1.63 s, against 1.66.
 
+The other constants are a Zen 3's, so the default is now `--ot-ns 15`. It gives 1.65 and 1.75 core-s, and 8.24 (+8%) and 2.23 (+15%) scans/s. That is a fit to these runs, and no prediction.
+`plan` still assumes the 32 MiB table, because a server chooses its table by its own timing.
+
 ## Against the targets
 
 For `d4adbaba`. Ratios are of medians, and those of the three rounds follow in parentheses.
@@ -122,7 +125,7 @@ For `d4adbaba`. Ratios are of medians, and those of the three rounds follow in p
 | Three small pairs hold 6.6 scans/s for 300 s on Zen 5 | On Zen 3 they saturate at 5.82, and held 4.75 for 108 s | **Missed** on Zen 3; Zen 5 not measured |
 | The large pair holds 9 scans/s on Zen 5 | On Zen 3 it saturates at 7.65, and held 6.26 for 100 s | **Missed** on Zen 3; Zen 5 not measured |
 | An idle scan takes at most 1.85 s | 1.66 s | Met, but 11% slower than 0.2.1 |
-| `twinfer plan` is within 15% | With its defaults, 33 and 34% too many scans/s | **Missed** |
+| `twinfer plan` is within 15% | With its defaults, 33 and 34% too many scans/s | **Missed**; since refitted |
 | The fine-tuned ResNet-18, a link with loss and the dealers' mode are no slower | Not in these runs | Not shown |
 
 ## Which limit binds

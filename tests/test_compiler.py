@@ -161,6 +161,11 @@ def test_the_plan_without_dealers_is_within_the_measured_capacity(shared_data, c
         plan = run_plan(core_count, bandwidth_mbit_s, 10 * (cpu_s - low_s) / (high_s - low_s))
         assert 0.85 * capacity < plan["pair_capacity_scans_per_s"] <= 1.02 * capacity
         assert plan["pair_rate_scans_per_s"] <= 0.9 * plan["pair_capacity_scans_per_s"]
+    # The default against the large pair of journal/capacity-figures.md, so that a change of a cost refits it.
+    flags = ["--peak-rate", 20, "--server-cores", 14, "--bandwidth-mbit-s", 5000, "--json"]
+    plan = json.loads(run_twinfer("plan", tmp_path / "model.twm", *flags).stdout)["two_party"]
+    assert plan["server_cpu_s_per_scan"] == pytest.approx(1.72, rel=0.15)
+    assert plan["pair_capacity_scans_per_s"] == pytest.approx(7.65, rel=0.15)
     # With spare cores, a pair filled 94% of its link.
     plan = run_plan(32, 1000, 10)
     assert 0.85 * 0.94 < plan["pair_capacity_scans_per_s"] * plan["peer_mb_per_scan"] / 125 <= 0.94

@@ -18,8 +18,8 @@ class OfferAllocatorTest : public ::testing::Test {
         allocator_.set_demands(key, std::to_string(key), {{{}, demands[key]}}, now_);
       }
       for (const auto& [key, count] : allocator_.allocate_offers({}, load_, now_).scan_counts) {
-        counts[key] += count;
-        if (count > 0) {
+        if (count > 0) {  // A client of an earlier call may still be listed.
+          counts.at(key) += count;
           allocator_.record_admission({}, now_);
         }
       }

@@ -85,7 +85,7 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
   add_number("--server-cores", hardware.server_core_count, 1, 1024, "Cores of each server");
   add_number("--dealer-cores", hardware.dealer_core_count, 1, 1024, "Cores of each dealer");
   add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 3");
-  add_number("--ot-ns", hardware.ot_ns, 0, 1e4, "CPU time of one OT without dealers; about 18 on an AMD Zen 3");
+  add_number("--ot-ns", hardware.ot_ns, 0, 1e4, "CPU time of one OT without dealers; the default suits an AMD Zen 3");
   add_number("--scans-per-weight-mask", hardware.scans_per_weight_mask, 1, 1 << 30, "The servers' setting");
   command
       .add_option("--lpn-table-mib", hardware.lpn_table_mib, "Of the LPN parameter set that the servers have chosen")

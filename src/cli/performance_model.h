@@ -18,7 +18,7 @@ struct Hardware {
   double dealer_bandwidth_mbit_s = 10000;  // What one dealer sends, and what one server receives from all dealers.
   double server_bandwidth_mbit_s = 25000;  // What one server receives from its partner and its dealers together.
   double core_speed = 1;                   // Relative to the core on which the constants were measured.
-  double ot_ns = 11;  // Of each server. Depends on the L3 cache more than on `core_speed`, which does not scale it.
+  double ot_ns = 15;  // Of each server. Depends on the L3 cache more than on `core_speed`, which does not scale it.
   size_t scans_per_weight_mask = 4096;
   size_t lpn_table_mib = 32;
 };
