@@ -137,10 +137,13 @@ class ImageLoad:
         indexes = itertools.count()
         return self.send_images(sender_count, lambda: next(indexes) < image_count)
 
+    def count_finished_images(self, pacs: Pacs) -> int:
+        """Expects a report and an overlay for each image and model."""
+        return len(pacs.reports) // (2 * len(self.templates[0].expected_scores))
+
     def wait_for_results(self, pacs: Pacs, image_count: int) -> float:
-        """Expects a report and an overlay for each image and model. Returns the last arrival's time."""
-        instance_count = 2 * image_count * len(self.templates[0].expected_scores)
-        wait_until(lambda: len(pacs.reports) >= instance_count, 300, f"{instance_count} instances have arrived")
+        """Returns the last arrival's time."""
+        wait_until(lambda: self.count_finished_images(pacs) >= image_count, 300, f"{image_count} images have results")
         return pacs.reports[-1][0]
 
     def check_reports(self, pacs: Pacs) -> None:

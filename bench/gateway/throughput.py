@@ -1,7 +1,7 @@
 """Measures the images per second that get each model's report and overlay, and the gateways' CPU time per image.
 
-Senders offer new patients' images as fast as they are accepted, and the time ends with the last overlay. The models
-have two layers and heat maps, and dealers supply an unshaped pair, so the gateways limit the rate.
+Senders offer new patients' images while fewer than --max-backlog lack a result, and the time ends with the last overlay.
+The models have two layers and heat maps, and dealers supply an unshaped pair, so the gateways limit the rate.
 Examples: scripts/bench gateway/throughput.py --model-count 5
           scripts/bench gateway/throughput.py --shape 64 64 --gateways 4 --gateway-cores 4 --database-round-trip-ms 1
 """
@@ -9,21 +9,25 @@ Examples: scripts/bench gateway/throughput.py --model-count 5
 import argparse
 import contextlib
 import functools
+import itertools
 import json
+import multiprocessing
 import os
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import numpy as np
 from dicom_sockets import Pacs, start_pacs
 from dicom_syntaxes import CONVERTERS, describe_pacs, read_gateway_cpu_time_s
 from harness.json_lines import Json
 from harness.loopback import parse_port, reserve_address
 from harness.polling import wait_until
 from harness.postgres import run_psql, start_postgres
+from harness.processes import read_cpu_time_s
 from harness.programs import DEFAULT_BINARY, Program
 from image_load import SENDERS, ImageLoad, ImageTemplate
 from local_gateway import compile_model, start_gateway
@@ -58,20 +62,40 @@ def hold_snapshot(url: str) -> Iterator[None]:
         yield
 
 
-def measure_rate(options: argparse.Namespace, load: ImageLoad, pacs: Pacs, name: str) -> None:
-    def read_cpu_time_s() -> float:
-        return sum(read_gateway_cpu_time_s(gateway["pid"]) for gateway in load.gateways)
+def read_cpu_times_s(gateways: Sequence[Json]) -> np.ndarray:
+    """Of the gateways with their decoders, of the gateways alone, and of this process."""
+    pids = [gateway["pid"] for gateway in gateways]
+    return np.array([sum(map(read_gateway_cpu_time_s, pids)), sum(map(read_cpu_time_s, pids)), time.process_time()])
 
+
+def measure_rate(options: argparse.Namespace, load: ImageLoad, pacs: Pacs, name: str) -> None:
     load.wait_for_results(pacs, len(load.send_image_count(options.sender_count, options.sender_count)))
     load.check_reports(pacs)
-    start_cpu_time_s, start_time_s = read_cpu_time_s(), time.monotonic()
-    image_count = len(
-        load.send_images(options.sender_count, lambda: time.monotonic() < start_time_s + options.duration_s)
-    )
-    rate = image_count / (load.wait_for_results(pacs, image_count) - start_time_s)
-    cpu_ms = 1000 * (read_cpu_time_s() - start_cpu_time_s) / image_count
+    indexes = itertools.count()
+    start_cpu_times_s, start_time_s = read_cpu_times_s(load.gateways), time.monotonic()
+
+    def wait_for_turn() -> bool:
+        index = next(indexes)
+        while (is_sending := time.monotonic() < start_time_s + options.duration_s) and (
+            index >= options.max_backlog + load.count_finished_images(pacs)
+        ):
+            time.sleep(0.01)
+        return is_sending
+
+    acceptance_times_s = list(load.send_images(options.sender_count, wait_for_turn).values())
+    image_count = len(acceptance_times_s)
+    duration_s = load.wait_for_results(pacs, image_count) - start_time_s
+    total_s, main_s, script_s = read_cpu_times_s(load.gateways) - start_cpu_times_s
     load.check_reports(pacs)
-    print(f"{name:<32} {rate:7.1f} images/s {cpu_ms:7.1f} ms of CPU time per image", flush=True)
+    total_ms, decoder_ms = 1000 * total_s / image_count, 1000 * (total_s - main_s) / image_count
+    median_ms, tail_ms = 1000 * np.percentile(acceptance_times_s, [50, 99])
+    print(
+        f"{name}: {image_count / duration_s:.1f} images/s in {duration_s:.1f} s;",
+        f"CPU {total_ms:.1f} ms per image ({decoder_ms:.1f} in decoders);",
+        f"{total_s / duration_s:.1f} cores (script {script_s / duration_s:.1f});",
+        f"acceptance p50 {median_ms:.0f} ms, p99 {tail_ms:.0f} ms",
+        flush=True,
+    )
 
 
 @contextlib.contextmanager
@@ -95,7 +119,9 @@ def start_site(options: argparse.Namespace, directory: Path, url: str) -> Iterat
 
 def create_templates(options: argparse.Namespace, directory: Path, syntax: str, seeds: range) -> list[ImageTemplate]:
     create_template = functools.partial(ImageTemplate, Program(options.binary), directory, syntax, options.shape)
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    # The JPEG 2000 encoder holds the interpreter's lock, and a fork would copy the PACS's socket.
+    process_count = min(len(os.sched_getaffinity(0)), len(seeds) // 3 + 1)
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
         return list(pool.map(create_template, seeds))
 
 
@@ -134,6 +160,7 @@ def main() -> None:
     parser.add_argument("--syntaxes", nargs="+", choices=CONVERTERS, default=["uncompressed"])
     parser.add_argument("--interfaces", nargs="+", choices=SENDERS, default=["c-store"])
     parser.add_argument("--duration-s", type=float, default=15, help="of the sending, per row")
+    parser.add_argument("--max-backlog", type=int, default=128, help="images; a large one times the spool's draining")
     parser.add_argument("--snapshot-intervals", type=int, default=0, help="further rows under one open snapshot")
     options = parser.parse_args()
     if options.database_round_trip_ms is None and (options.gateways > 1 or options.snapshot_intervals):
