@@ -38,7 +38,7 @@ The first version let a saturated link carry payload all the time. `bench/pair/c
 | 1 Gbit/s, raised priority | 3 / 4.05 s | 6.31 / 5.23 |
 
 Other programs contended for the cores in both runs, and later runs reached 93% and 100% of the link. But an optimistic
-plan costs more than a pessimistic one, so links now count 90%. [Planning](../docs/planning.md) has the current errors.
+plan costs more than a pessimistic one, so links now count 90%. [Planning](../docs/reference/planning.md) has the current errors.
 
 After the changes to the send queues and the shaper (commit `36fc281`), the default run gave p99 3 / 4.79 s, capacity
 5.99 / 5.40 and CPU 0.234 / 0.193 on a server and 0.144 / 0.112 on the dealers. Two more loads at that rate gave 5.13 s

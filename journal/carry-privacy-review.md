@@ -5,7 +5,7 @@ A model that wrote none of the code wrote this review. It is no audit.
 ## Method
 
 It covers ab4c1b80 to 8065483b: the OT extension, the gates, the bundle's draft, the triples and the manifest. The reviewer compared the diffs with
-[the security page](../docs/security.md) and the earlier design review, and looked for a test of each new protection.
+[the security page](../docs/internals/security.md) and the earlier design review, and looked for a test of each new protection.
 
 The existing tests of the OTs, the carry networks, the chained gates and the gates' views ran once and passed. Three transformers whose
 attention biases differed by 2% were compiled, and their manifests were equal. Everything else is by reading.
@@ -13,7 +13,7 @@ attention biases differed by 2% were compiled, and their manifests were equal. E
 ## Not checked
 
 No mutant was built or run, and the OTs' test that needs Valgrind was skipped. The LPN estimates, the unproved compositions of
-[generation.md](../docs/generation.md), and the arithmetic of the lattice kernels and of the pads' transposition were not verified. Of the
+[generation.md](../docs/internals/generation.md), and the arithmetic of the lattice kernels and of the pads' transposition were not verified. Of the
 gateway, only the counts by device were read.
 
 ## Findings

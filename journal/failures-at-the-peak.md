@@ -34,7 +34,7 @@ The cells are for new scans from 15 s after the cut: late %; slowest, s. The las
 | **9, and a scan is backlog after 15 s instead of 6** | 0.6; 14; 142 | 2.0; 15; 155 | 12.6; 151; 177 |
 
 So the reserve gives the p99 and costs 15 to 20 s of the drain, and the later boundary gives the slowest scan at no cost. That boundary is the age that rules 6 and 8 of
-[Scheduling](../docs/scheduling.md) already used. The leader applies the reserve in its offers, so it needs no rule in the client. Where the link is the limit, the goal is
+[Scheduling](../docs/internals/scheduling.md) already used. The leader applies the reserve in its offers, so it needs no rule in the client. Where the link is the limit, the goal is
 missed: online traffic alone then takes half of it, and the late scans wait for the link and not for bundles.
 
 The reserve first was a sixteenth of the pool, which left small pools unchanged. `BacklogAboveTheSpareCapacityWaitsBehindNewRequests` with one mask per scan and a pool of 16
@@ -127,7 +127,7 @@ One machine holds three pairs of 4 cores. These questions need more:
 3. Do 64 pairs with 400 hospitals keep 90% of that rate per pair, and recover from a cut between the regions? Each client with a backlog connects to more pairs, and
    on one machine that saturated the cores.
 
-[Measuring a fleet](../docs/fleet.md) has the commands.
+[Measuring a fleet](../docs/guides/measuring.md) has the commands.
 
 `eb8501bb` ran on 48 virtual machines with 4 Zen 3 cores (family 25) in two sites, 30 ms apart, with 60,000-byte packets. One more machine sent the scans of 40 hospitals.
 Each row is one run, and every result was exact. 40 of 42 servers asked for the 4 MiB table, and a scan sent 52 to 54 MB each way.

@@ -1,7 +1,7 @@
 # Faults under release 0.1.0
 
 These figures are for release 0.1.0, with dealers and the admission policy that [one mechanism](scheduling.md) has since
-replaced. They were not measured again. Run the commands at `422826b`. [Reliability](../docs/reliability.md) describes the
+replaced. They were not measured again. Run the commands at `422826b`. [Reliability](../docs/internals/reliability.md) describes the
 promises and their checks.
 
 ## Simulation

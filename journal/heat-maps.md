@@ -28,7 +28,7 @@ one map, scaled by that scan's deviation, and the allocator keeps a cell within 
 Scaling that direction to the slope of a score at its boundary keeps the maps from dominating the Hessians of weight rounding.
 A model without maps draws the same random numbers as before, so its program is unchanged.
 
-[Findings](../docs/findings.md#heat-maps) has ResNet-18's figures. Latency is within the noise. The medians of three scans on
+[Findings](../docs/reference/findings.md#heat-maps) has ResNet-18's figures. Latency is within the noise. The medians of three scans on
 alternating fresh clusters, in seconds without and with maps:
 
 | Run | Host contention | With dealers | Without |

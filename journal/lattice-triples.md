@@ -1,7 +1,7 @@
 # Triples from ring-LWE
 
 Without a dealer, a pair must compute `B_0 * A_1 + B_1 * A_0` for 2.5 million outputs and 1.8 GMAC per ResNet-18 scan, and a
-server that deviates must not be able to read scans. The [chosen protocol](../docs/generation.md#beaver-triples) sends one
+server that deviates must not be able to read scans. The [chosen protocol](../docs/internals/generation.md#beaver-triples) sends one
 message per server that depends on nothing received: 10.3 MB per scan and 123 MB per weight mask. Its remaining noise
 becomes one guard bit per output, which one OT removes for 4.3 MB.
 
@@ -80,7 +80,7 @@ nothing; the test now asserts that the results are tainted.
 
 ## Time
 
-The [manual](../docs/generation.md#costs-and-limits) has the benchmark's ranges, which were taken while other processes
+The [manual](../docs/internals/generation.md#costs-and-limits) has the benchmark's ranges, which were taken while other processes
 loaded all cores. An earlier run gave 2.0 s per mask and 168 ms per bundle. The prototype's kernels took 2.2 to 3.2 s, and
 120 to 161 ms without bit packing and `B_i * A_i`.
 

@@ -9,7 +9,7 @@ Every pair held every model. The design study ran copies of ResNet-18 on one pai
 | Scans over 3 s | 0 | 0 | 6 | 14 | 18 | 4 |
 
 Pairs evicted and rebuilt weight masks of 259 MB, 15 of them for 20 scans. All stored weights were in memory, only 4 versions were prefilled,
-and the 33rd version was refused, so 20 models could not each keep a rollback version. [Placement](../docs/placement.md) describes the result.
+and the 33rd version was refused, so 20 models could not each keep a rollback version. [Placement](../docs/internals/placement.md) describes the result.
 
 ## Options
 

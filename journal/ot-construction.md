@@ -1,7 +1,7 @@
 # OT generation: the construction
 
 A pair without a dealer needs 127M random OTs per ResNet-18 scan, and one deviating server must learn nothing from their
-generation. [The manual](../docs/generation.md) describes the result, and [the kernels](ot-kernels.md) have their own entry.
+generation. [The manual](../docs/internals/generation.md) describes the result, and [the kernels](ot-kernels.md) have their own entry.
 
 ## Options for the extension
 

@@ -76,7 +76,7 @@ Two changes followed. Each by itself was timed only on an overloaded machine, in
 | Also up to four idle associations instead of one | 229, 191 | 421, 419 | 100, 99 |
 
 Rendering and sending occupy an association for longer than the 40 ms after which another one opens, and all but one closed as soon
-as they were idle. With both changes, and those of other modules since, an idle machine [meets the target](../docs/dicom.md#speed).
+as they were idle. With both changes, and those of other modules since, an idle machine [meets the target](../docs/reference/dicom.md#speed).
 The profile is now flat: JPEG-LS, the kernel, the
 decoder and the gateway's own code each take 11 to 14% of the whole benchmark.
 

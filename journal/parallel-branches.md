@@ -6,7 +6,7 @@ are those of one network, and their bytes take 0.5 s, so about a second was unex
 ## Cause
 
 A scan's messages have byte offsets in the order of the plan's stages, and a server may write only those within a
-[credit window](../docs/pipeline.md#credits). The stages were in the order of the program's nodes, which lists one network after the
+[credit window](../docs/internals/pipeline.md#credits). The stages were in the order of the program's nodes, which lists one network after the
 other. So the second network's first message came after all of the first one's, and could start only once that network was within
 a window of its end. The branches ran mostly in sequence.
 

@@ -6,7 +6,7 @@ On 64 real pairs, latency was fine until something was slow. A pair whose link f
 fleet. One hospital's flood made 26% of the others' scans late, and after it 20 of 62 pairs got no scan for a minute. Admission had about
 50 rules, most of them written for one scenario ([the limit](concurrency-limit.md), [overload](overload-shedding.md),
 [backlog](outage-backlog.md), [routing](client-routing.md)). Shedding needed a deadline of at most 12 s, which only `load` had.
-The old policy's last commit is b9cb7c4, and 4fadde9 replaces it. [Scheduling](../docs/scheduling.md) describes the result.
+The old policy's last commit is b9cb7c4, and 4fadde9 replaces it. [Scheduling](../docs/internals/scheduling.md) describes the result.
 
 ## Options that a prototype rejected
 

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/operations/, with one directory per machine."""
+"""Runs the commands of docs/guides/operations/, with one directory per machine."""
 
 import os
 import re
@@ -11,7 +11,7 @@ from gateway_client import send_http_request
 
 SECTIONS = {
     section.partition("\n")[0]: "".join(re.findall(r"(?s)```sh\n(.*?)```", section))
-    for page in [*REPOSITORY.glob("docs/operations/*.md"), REPOSITORY / "docs/gateway.md"]
+    for page in [*REPOSITORY.glob("docs/guides/operations/*.md"), REPOSITORY / "docs/reference/gateway.md"]
     for section in re.split(r"\n##+ ", page.read_text())[1:]
     if "```sh" in section and (page.parent.name == "operations" or section.startswith("Start a gateway"))
 }

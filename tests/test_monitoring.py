@@ -54,7 +54,7 @@ def test_the_rules_pass_their_unit_tests_and_each_alert_is_tested_and_documented
     subprocess.run(["promtool", "test", "rules", "rules_test.yml"], cwd=PROMETHEUS_FILES, check=True)
     for alert in re.findall(r"alert: (\w+)", (PROMETHEUS_FILES / "rules.yml").read_text()):
         assert f"- alertname: {alert}\n" in (PROMETHEUS_FILES / "rules_test.yml").read_text()
-        assert alert in (REPOSITORY / "docs/monitoring.md").read_text()
+        assert alert in (REPOSITORY / "docs/reference/monitoring.md").read_text()
 
 
 def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
@@ -71,7 +71,8 @@ def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
         set(re.findall(r"(?<![:\w])(?:twinfer|process)_\w+", (PROMETHEUS_FILES / "rules.yml").read_text()))
         <= sample_names
     )
-    manual = "".join((REPOSITORY / f"docs/{name}.md").read_text() for name in ("monitoring", "gateway", "dicom"))
+    reference = REPOSITORY / "docs/reference"
+    manual = "".join((reference / f"{name}.md").read_text() for name in ("monitoring", "gateway", "dicom"))
     names = re.findall(r"# TYPE (?:twinfer_)?(?:gateway_)?(\w+)", pages)
     assert not [name for name in names if f"`{name}" not in manual.replace("twinfer_gateway_", "")]
 

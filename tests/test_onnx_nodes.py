@@ -1,7 +1,7 @@
 """The importer against the ONNX project's backend node tests, for every supported operator.
 
 Each case runs with constant inputs, and with its first input computed from the image. It must give the expected
-values or be refused, and only the forms that docs/models.md excludes may be refused.
+values or be refused, and only the forms that docs/reference/models.md excludes may be refused.
 """
 
 import functools

@@ -116,7 +116,7 @@ def test_erased_values_leave_the_database_files(gateway, request):
 
     assert count_stored_values() == 4
     gateway.run_requests_command("erase", "--patient-id", "ERASED-PATIENT")
-    if url:  # As in docs/patients.md.
+    if url:  # As in docs/reference/patients.md.
         query_database(url, "VACUUM FULL")
         query_database(primary.url, "CHECKPOINT")
     assert count_stored_values() == 0

@@ -1,4 +1,4 @@
-"""Checks `twinfer reference` against a numpy evaluation on int64 that shares no code with it (docs/formats.md)."""
+"""Checks `twinfer reference` against an independent numpy evaluation on int64 (docs/reference/formats.md)."""
 
 import hashlib
 import json

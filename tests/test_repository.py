@@ -8,7 +8,7 @@ SOURCE_DIRECTORY = REPOSITORY / "src"
 
 
 def read_documented_modules():
-    text = (REPOSITORY / "docs/architecture.md").read_text().split("## Modules")[1].split("\n## ")[0]
+    text = (REPOSITORY / "docs/internals/architecture.md").read_text().split("## Modules")[1].split("\n## ")[0]
     return re.findall(r"^\| `(\w+)` \|", text, re.MULTILINE)
 
 
@@ -61,12 +61,16 @@ def test_a_layer_of_the_gateway_includes_only_earlier_layers_and_only_the_spool_
 
 def test_the_readme_lists_every_page():
     table = (REPOSITORY / "README.md").read_text().split("## Documentation")[1]
-    assert set(re.findall(r"\(docs/(.*?)\)", table)) == {path.name for path in (REPOSITORY / "docs").glob("*.md")}
+    pages = {path.relative_to(REPOSITORY).as_posix() for path in (REPOSITORY / "docs").rglob("*.md")}
+    runbook_pages = {page for page in pages if page.startswith("docs/guides/operations/")}
+    assert set(re.findall(r"\((docs/.*?)\)", table)) == pages - runbook_pages
+    guide = (REPOSITORY / "docs/guides/operator.md").read_text()
+    assert {f"docs/guides/{name}" for name in re.findall(r"\((operations/.*?\.md)", guide)} == runbook_pages
 
 
 def test_every_relative_link_reaches_a_file_and_a_heading():
-    directories = (".", "docs", "docs/operations", "journal", "journal/bugs", "models")
-    paths = [path for directory in directories for path in (REPOSITORY / directory).glob("*.md")]
+    patterns = ("*.md", "docs/**/*.md", "journal/**/*.md", "models/*.md")
+    paths = [path for pattern in patterns for path in REPOSITORY.glob(pattern)]
     links = [(path, link) for path in paths for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(path))]
     assert links
     broken_links = []

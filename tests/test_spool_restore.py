@@ -1,4 +1,4 @@
-"""The steps of "Restore a backup" in docs/spool.md, and what a restored spool assumes about the PACS."""
+"""The steps of "Restore a backup" in docs/guides/spool.md, and what a restored spool assumes about the PACS."""
 
 import contextlib
 import json

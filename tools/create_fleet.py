@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Writes the credentials, node files and cluster file of a test fleet on the given hosts.
 
-It acts as every organisation, through the commands of docs/operations.md, so its output holds all private keys and is
-for tests and benchmarks only. A second run keeps the existing credentials, so larger counts extend a running fleet.
+It acts as every organisation, with the commands of docs/guides/operations/, so its output holds all private keys and
+is for tests and benchmarks only. A second run keeps the existing credentials, so larger counts extend a running fleet.
 
 Output:
   cluster.toml              also names the credentials in clients/, for `load`, `model publish` and `status`

@@ -27,7 +27,7 @@ def get_model_name(index: int) -> str:
 
 
 def copy_model(source: Path, index: int, directory: Path) -> Path:
-    """Replaces the name, and the checksum of docs/formats.md."""
+    """Replaces the name, and the checksum of docs/reference/formats.md."""
     contents = source.read_bytes()[:-DIGEST_BYTES]
     contents = contents.replace(get_model_name(0).encode(), get_model_name(index).encode(), 1)
     path = directory / f"{get_model_name(index)}.twm"

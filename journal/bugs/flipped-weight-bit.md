@@ -7,7 +7,7 @@ before a canary's verdict.
 
 **Cause.** Nothing verified the weights after the share was loaded.
 
-**Fix.** [Three checks](../../docs/sessions.md#corrupt-weights) precede each output share. The checksum of the prepared weights
+**Fix.** [Three checks](../../docs/internals/sessions.md#corrupt-weights) precede each output share. The checksum of the prepared weights
 is summed from the values as they are written, so it also covers the time of a paced opening. The check follows the batch,
 since one before it would miss a flip during the scan. A server checks its share before it sends the digest of `F`, which
 could otherwise reveal the flipped bit.

@@ -9,7 +9,7 @@ urgent.
 Reading found two more ways: a version could stay at its reserve while another kept the pair busy, and a fast model's flood could
 keep the backlog above a slow model's spare capacity.
 
-**Fix.** A [claim](../../docs/sessions.md#memory) hides its memory from other versions' admission, so they drain and are evicted. A
+**Fix.** A [claim](../../docs/internals/sessions.md#memory) hides its memory from other versions' admission, so they drain and are evicted. A
 version without a running scan may start one on its reserve. Other versions' offers pause for one that has been blocked for 1 s.
 Models that do not fit together alternate, and each switch costs a drain and a new weight mask.
 

@@ -7,7 +7,7 @@ lost none.
 
 **Cause.** Late requests used only the capacity that new scans left.
 
-**Fix.** A client marks its demand as [expiring](../../docs/scheduling.md#what-happens-to-a-scan), the leader tells all clients in
+**Fix.** A client marks its demand as [expiring](../../docs/internals/scheduling.md#what-happens-to-a-scan), the leader tells all clients in
 client protocol 8, and those with a backlog hold their newer scans. Two tests bound the policy: the one above allows no expiry,
 and the fleet model's `NoRequestExpiresAfterACutOfTwoThirdsOfItsDeadline` requires new scans' p99 within 3 s.
 

@@ -9,7 +9,7 @@ most results of the backlog took 28 to 32 s, with a deadline of 30 s for their s
 scans/s. The backlog had arrived at 4.5 scans/s and got less, so its oldest request kept ageing.
 
 **Fix.** While three or more hospitals have expiring requests, the leader [tells all clients to hold their new live
-scans](../../docs/scheduling.md#what-happens-to-a-scan), in client protocol 9. One or two floods cannot cause that. An independent reviewer (a model) agreed that the flag reveals only load.
+scans](../../docs/internals/scheduling.md#what-happens-to-a-scan), in client protocol 9. One or two floods cannot cause that. An independent reviewer (a model) agreed that the flag reveals only load.
 The fleet model now also passes the
 leader's flags to its clients, which it had omitted. These are its results:
 

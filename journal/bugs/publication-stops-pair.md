@@ -9,7 +9,7 @@ neither was served.
 with waiting clients, so a version's own bundles blocked it, and two versions blocked each other.
 
 **Fix.** An idle pair drops a version's bundles until its scan fits, and a version whose clients wait [claims
-memory](../../docs/sessions.md#memory). The first form started a claim only at a refusal or probe. Simulator seed 75951 still failed,
+memory](../../docs/internals/sessions.md#memory). The first form started a claim only at a refusal or probe. Simulator seed 75951 still failed,
 because a request with a deadline of 1 s ends before its probe. A client's demand now suffices. The cost is the dropped bundles.
 
 **Test.** `MemoryContentionTest.PublicationsLeaveTheActiveVersionInService`, `SeedsWithLittleMemoryServeTheSecondVersion`, and the

@@ -9,7 +9,7 @@ promise checker exempted corrected scans from `takeover`.
 
 **Fix.** `.ci/run` sets the variable if the data is there. TSan's pattern is anchored, with a reason per exclusion. A
 corrected scan's report is due until its correction is first sent. Two exemptions stay. `answered` lets a corrected scan show
-its result only at the final poll, because a correction [withdraws its report](../../docs/dicom.md). `stable_outcome` accepts
+its result only at the final poll, because a correction [withdraws its report](../../docs/reference/dicom.md). `stable_outcome` accepts
 `pending` only from a poll that began before the first outcome arrived, so the two are concurrent. `test_pytorch_exporters`
 needed PyTorch, whose installation takes 6 GB. It now compiles the two files that the exporters of PyTorch 2.16 wrote for its
 network, and `tests/write_pytorch_exports.py` writes them again.

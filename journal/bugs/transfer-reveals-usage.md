@@ -20,4 +20,4 @@ operator. The rows of 0.2.0 go to the owner at the upgrade.
 `CounterStoreTest.ACounterNamesAVendorOnlyIfAllOfItsCountsAreFromThatVendorsTime`.
 
 A later review (by a model) noted that a counter with scans from the last second before a transfer is written after it, and so belongs to neither vendor. That is the
-[documented rule](../../docs/operations/usage.md) for that day. The hospital and the operators still see the whole count.
+[documented rule](../../docs/guides/operations/usage.md) for that day. The hospital and the operators still see the whole count.

@@ -27,7 +27,7 @@ The 866 further radiographs are mostly of adults, from the GitHub repository `ie
 | Option | Outcome |
 |---|---|
 | Ranges that no input exceeds | Built, by setting each range to its proved bound. It fixes the test's clamping case, but not its rounding case (0.019 for 0.252). The demo model is refused, with errors of 0.36, and ResNet-18 overflows 32 bits at any precision |
-| No score for a clamped scan | Evaluated with the reference's count, in the table above. For today's models it finds neither of the 2 misses. For those of 0.1.0 it finds all 5 among the radiographs, but withholds 226 right results too. It needs a further output of every gate. A server could also set that flag to a bit of its choice, and watch for the scan's repetition, which [rule 2](../../docs/security.md) forbids |
+| No score for a clamped scan | Evaluated with the reference's count, in the table above. For today's models it finds neither of the 2 misses. For those of 0.1.0 it finds all 5 among the radiographs, but withholds 226 right results too. It needs a further output of every gate. A server could also set that flag to a bit of its choice, and watch for the scan's repetition, which [rule 2](../../docs/internals/security.md) forbids |
 | The client refuses an unusual scan before it sends it | Not built. It would leak nothing, but the error depends on the secret weights: the test's pattern misses, and its transpose, with the same statistics, does not. The radiographs that miss are those with wires and tubes, which must get a score |
 
 ## A model of 0.1.0 cannot be repaired

@@ -12,7 +12,7 @@ No count is confirmed to anybody, and no result was affected.
 | Counted before, two runs each | 0 | 0 | 6 |
 | Counted now | 0 | 6 | 6 |
 
-**Fix.** The counts have their own thread, and are written after 0.1 s. [The manual](../../docs/operations/usage.md) states what a crash still loses.
+**Fix.** The counts have their own thread, and are written after 0.1 s. [The manual](../../docs/guides/operations/usage.md) states what a crash still loses.
 
 | Rejected option | Why |
 |---|---|

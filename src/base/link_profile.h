@@ -1,4 +1,4 @@
-// The link between the servers of a pair, as far as the choice of gates depends on it. See docs/gates.md.
+// The link between the servers of a pair, as far as the choice of gates depends on it. See docs/internals/gates.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Predictions from a plan's declared cost, for `model inspect` and `plan`. See docs/planning.md.
+// Predictions from a plan's declared cost, for `model inspect` and `plan`. See docs/reference/planning.md.
 #pragma once
 
 #include <CLI/CLI.hpp>

@@ -33,7 +33,7 @@ struct OutputShares {
 };
 
 // Adds the shares, and keeps only one bit of the two out-of-range sums.
-// No retry, choice of pair or further request may depend on the result (docs/security.md).
+// No retry, choice of pair or further request may depend on the result (docs/internals/security.md).
 AttemptResult reconstruct_result(const model::ModelVersion& version, const OutputShares& output);
 
 class Attempt {

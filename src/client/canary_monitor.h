@@ -6,7 +6,8 @@
 // - to each connected pair of the model at a version's first use, when the pair joins the pool or returns from an
 //   outage, and after a mismatch. These extra canaries draw on a small budget, which each of the others refills by one.
 // A pair with a verdict gets no scan, since without a majority any of the pairs that differ may be the wrong one.
-// The schedule sees that a scan ended, and never its result. docs/security.md has the rules that this class follows.
+// The schedule sees that a scan ended, and never its result. docs/internals/security.md has the rules that this class
+// follows.
 #pragma once
 
 #include "client/canary_judge.h"

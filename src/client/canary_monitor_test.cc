@@ -376,7 +376,7 @@ TEST(CanaryMonitorTest, ARunningScanOfADroppedPairIsRepeatedOnAnother) {
   EXPECT_EQ(fleet.wrong_count + fleet.failed_count, 0);
 }
 
-// Rules 1 to 3 of docs/security.md. Returns the time, the receiver and the bytes of each message to a server.
+// Rules 1 to 3 of docs/internals/security.md. Returns the time, the receiver and the bytes of each message to a server.
 std::vector<std::string> record_client_messages(uint64_t seed, int64_t patient_error, bool corrupts_canaries = true) {
   CanaryFleet fleet(5, seed);
   std::vector<std::string> messages;

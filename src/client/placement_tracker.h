@@ -1,5 +1,5 @@
 // Which pairs a client connects to and sends scans to, for models that only some pairs keep loaded. See
-// docs/placement.md. The placements are single leaders' hints: a wrong one costs time, and never a result.
+// docs/internals/placement.md. The placements are single leaders' hints: a wrong one costs time, and never a result.
 #pragma once
 
 #include <map>

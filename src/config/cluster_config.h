@@ -1,4 +1,4 @@
-// The public cluster file, which all organisations share. See docs/configuration.md.
+// The public cluster file, which all organisations share. See docs/reference/configuration.md.
 #pragma once
 
 #include <array>

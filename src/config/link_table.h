@@ -1,4 +1,4 @@
-// The cluster file's `[link]` table. See docs/configuration.md.
+// The cluster file's `[link]` table. See docs/reference/configuration.md.
 #pragma once
 
 #include <string>

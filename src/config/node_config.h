@@ -1,5 +1,5 @@
-// The private file of one server or dealer. See docs/configuration.md. To add a key, add a field with its default here,
-// one line in node_config.cc and one row in the manual.
+// The private file of one server or dealer. See docs/reference/configuration.md. To add a key, add a field with its
+// default here, one line in node_config.cc and one row in the manual.
 #pragma once
 
 #include <chrono>

@@ -1,5 +1,5 @@
 // Lists of pairs that both operators have signed. A cluster file holds the signatures of its own pairs, and the servers
-// forward them to the clients of an older file. See docs/operations/pairs.md.
+// forward them to the clients of an older file. See docs/guides/operations/pairs.md.
 #pragma once
 
 #include "config/cluster_config.h"

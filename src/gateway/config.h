@@ -1,4 +1,4 @@
-// The gateway's node file. See docs/gateway.md.
+// The gateway's node file. See docs/reference/gateway.md.
 #pragma once
 
 #include "client/canary_monitor.h"

@@ -1,7 +1,7 @@
 // The noise of the two parties' fixed-point shares, in units of the ring's lowest bit and for the worst weights
 // of the ring or, with short fractions, of the declared norm.
 // Rounding is exact while it is below kMaxNoise. All products of a layer, and of the layers that are added to it, are
-// rounded as one sum, so their noise is budgeted together. See docs/generation.md.
+// rounded as one sum, so their noise is budgeted together. See docs/internals/generation.md.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,5 @@
 // The ring-LWE parameters. The ring is Z_q[X] / (X^degree + 1) with q = 2^100. Secrets are uniform ternary, and errors
-// are centred binomial with deviation 3.24. See docs/generation.md for the security estimates.
+// are centred binomial with deviation 3.24. See docs/internals/generation.md for the security estimates.
 #pragma once
 
 #include <array>

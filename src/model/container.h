@@ -1,4 +1,4 @@
-// The layout that the model formats share (docs/formats.md). Integers are little-endian.
+// The layout that the model formats share (docs/reference/formats.md). Integers are little-endian.
 #pragma once
 
 #include <string>

@@ -1,4 +1,5 @@
-// The .twm file: a compiled model with its weights in the clear, which stays with the vendor (docs/formats.md).
+// The .twm file: a compiled model with its weights in the clear, which stays with the vendor
+// (docs/reference/formats.md).
 #pragma once
 
 #include <filesystem>

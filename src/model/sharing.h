@@ -1,4 +1,4 @@
-// Additive sharing of a model's parameters, and the share file that one operator stores (docs/formats.md).
+// Additive sharing of a model's parameters, and the share file that one operator stores (docs/reference/formats.md).
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // The declared norms of the convolutions' weights. With them, a pair without dealers generates triples with short
-// fractions (docs/generation.md), for which the weights are shared modulo 2^64.
+// fractions (docs/internals/generation.md), for which the weights are shared modulo 2^64.
 #pragma once
 
 #include "model/program.h"

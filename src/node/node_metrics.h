@@ -1,4 +1,4 @@
-// The Prometheus metrics of every node. See docs/monitoring.md.
+// The Prometheus metrics of every node. See docs/reference/monitoring.md.
 #pragma once
 
 #include <prometheus/counter.h>

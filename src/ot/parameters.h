@@ -1,4 +1,4 @@
-// The sizes of OT generation. Both parties must use equal parameters. See docs/generation.md.
+// The sizes of OT generation. Both parties must use equal parameters. See docs/internals/generation.md.
 #pragma once
 
 #include <span>

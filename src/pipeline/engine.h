@@ -1,4 +1,4 @@
-// The online phase and the background jobs of one party in one session. See docs/pipeline.md.
+// The online phase and the background jobs of one party in one session. See docs/internals/pipeline.md.
 #pragma once
 
 #include <memory>

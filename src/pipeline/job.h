@@ -1,5 +1,5 @@
 // A job is background work that the two servers do together, such as generating a bundle's triples. The engine gives it
-// the tile graph's ordering, credits and pacing. See docs/pipeline.md.
+// the tile graph's ordering, credits and pacing. See docs/internals/pipeline.md.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,6 @@
 // The dependency graph of one flow at one role: a scan, the opening of a weight mask, or a job. Both roles' graphs have
 // the same tasks in the same order. That order is topological, also across the link: a message's writer precedes its
-// consumer. Each direction's credit window is derived from that order (see docs/pipeline.md).
+// consumer. Each direction's credit window is derived from that order (see docs/internals/pipeline.md).
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // The exchange rates between flights, online bits, OTs and dealer bits. The plan chooses each gate with them, and the
-// compiler each width. See docs/gates.md and journal/cost-model.md.
+// compiler each width. See docs/internals/gates.md and journal/cost-model.md.
 #pragma once
 
 #include <vector>

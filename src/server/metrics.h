@@ -1,4 +1,4 @@
-// The server's Prometheus metrics. See docs/monitoring.md.
+// The server's Prometheus metrics. See docs/reference/monitoring.md.
 #pragma once
 
 #include <prometheus/counter.h>
@@ -8,7 +8,7 @@
 
 namespace twinfer::server {
 
-// The label `cause` of refused attempts. See docs/monitoring.md.
+// The label `cause` of refused attempts. See docs/reference/monitoring.md.
 enum class RefusalCause {
   kUnavailable,
   kTripleSupply,

@@ -1,5 +1,5 @@
-// A leader's view of which pairs keep which models loaded. See docs/placement.md. A follower has none, and loads what
-// its leader tells it to.
+// A leader's view of which pairs keep which models loaded. See docs/internals/placement.md. A follower has none, and
+// loads what its leader tells it to.
 #pragma once
 
 #include "config/node_config.h"

@@ -1,4 +1,5 @@
-// One server of a pair. It assigns each connection by its role, and holds at most one session. See docs/sessions.md.
+// One server of a pair. It assigns each connection by its role, and holds at most one session. See
+// docs/internals/sessions.md.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The identification, creation and durable opening of twinfer's SQLite files. See docs/formats.md.
+// The identification, creation and durable opening of twinfer's SQLite files. See docs/reference/formats.md.
 #pragma once
 
 #include "storage/sqlite_database.h"

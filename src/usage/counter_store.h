@@ -1,4 +1,5 @@
-// A SQLite file of usage counters: a server's usage.sqlite, or the archive of `twinfer usage`. See docs/formats.md.
+// A SQLite file of usage counters: a server's usage.sqlite, or the archive of `twinfer usage`. See
+// docs/reference/formats.md.
 #pragma once
 
 #include <filesystem>

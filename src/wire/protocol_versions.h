@@ -1,4 +1,4 @@
-// The versions of what nodes and clients exchange. See docs/formats.md#protocols.
+// The versions of what nodes and clients exchange. See docs/reference/formats.md#protocols.
 #pragma once
 
 #include <cstdint>

@@ -125,7 +125,7 @@ def start_postgres(has_standby: bool = False, syncs_files: bool = True) -> Itera
             subprocess.run(["cp", "-a", primary.data_directory, standby.data_directory], check=True)
             (standby.data_directory / "standby.signal").touch()
             with (standby.data_directory / "postgresql.auto.conf").open("a") as settings:
-                settings.write("backend_flush_after = 256kB\n")  # As in docs/spool.md.
+                settings.write("backend_flush_after = 256kB\n")  # As in docs/guides/spool.md.
                 settings.write(f"primary_conninfo = '{primary.url}'\nwal_retrieve_retry_interval = 200ms\n")
         primary.start_server()
         query_database(primary.url, "CREATE ROLE twinfer LOGIN")

@@ -1,4 +1,4 @@
-"""A sender's part of "Delayed messages" in docs/gateway.md.
+"""A sender's part of "Delayed messages" in docs/reference/corrections.md.
 
 A gateway that a busy machine has stalled for 2 s refuses each message that may precede a later change, and changes
 nothing. The sender must repeat such a message. No other refusal is repeated.

@@ -25,7 +25,7 @@ def start_hospital(directory, *flags, settings=()):
 
 
 def back_up_spool(gateway, backup_directory, restarts_gateway=True):
-    """docs/spool.md: "stop the gateway and copy the whole directory"."""
+    """docs/guides/spool.md: "stop the gateway and copy the whole directory"."""
     stop_node(gateway.cluster, gateway.name)
     shutil.copytree(gateway.data_directory, backup_directory)
     if restarts_gateway:

@@ -1,4 +1,4 @@
-// More models than one pair holds, on production servers and clients. See docs/placement.md.
+// More models than one pair holds, on production servers and clients. See docs/internals/placement.md.
 #include "server/model_admission.h"
 #include "server/testing/pair_harness.h"
 #include "simulation/simulation_fixture.h"

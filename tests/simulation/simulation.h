@@ -1,4 +1,4 @@
-// One deterministic run of production servers, dealers, clients and a publisher. See docs/reliability.md.
+// One deterministic run of production servers, dealers, clients and a publisher. See docs/internals/reliability.md.
 #pragma once
 
 #include "simulation/cluster.h"

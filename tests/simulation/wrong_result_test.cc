@@ -60,7 +60,7 @@ ClientTranscript run_with_output_error(uint64_t seed, uint8_t error, bool sets_b
   return transcript;
 }
 
-// Rules 1 to 3 of docs/security.md, under the random scenarios' faults, with and without dealers.
+// Rules 1 to 3 of docs/internals/security.md, under the random scenarios' faults, with and without dealers.
 TEST_F(SimulationTest, NoByteToAServerNorItsTimeDependsOnAPatientsOutputShares) {
   size_t changed_bit_count = 0;
   for (uint64_t seed = 0; seed < 16; ++seed) {

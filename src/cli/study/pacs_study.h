@@ -1,4 +1,4 @@
-// A validation study of the images in a PACS. See "From a PACS" in docs/validation.md.
+// A validation study of the images in a PACS. See "From a PACS" in docs/reference/validation.md.
 #pragma once
 
 #include "cli/study/study_scorer.h"

@@ -1,4 +1,4 @@
-// What a hospital has decided about a model's labels: the tables [findings.MODEL.LABEL]. See docs/hl7.md.
+// What a hospital has decided about a model's labels: the tables [findings.MODEL.LABEL]. See docs/reference/hl7.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// Counts of scans by day, model version, device and view, without patient identifiers. See docs/drift.md.
+// Counts of scans by day, model version, device and view, without patient identifiers. See docs/reference/drift.md.
 #pragma once
 
 #include <map>

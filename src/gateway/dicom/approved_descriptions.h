@@ -1,5 +1,5 @@
 // The key dicom.approved_descriptions of a gateway's node file, which `infer` and `reference` read too.
-// See docs/images.md#the-view.
+// See docs/reference/images.md#the-view.
 #pragma once
 
 #include <filesystem>

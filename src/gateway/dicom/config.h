@@ -1,4 +1,4 @@
-// The tables [dicom], [hl7] and [findings] of the gateway's node file. See docs/dicom.md.
+// The tables [dicom], [hl7] and [findings] of the gateway's node file. See docs/reference/dicom.md.
 #pragma once
 
 #include "gateway/dicom/destination_config.h"

@@ -1,4 +1,5 @@
-// Where a gateway sends results: [dicom.reports], [[dicom.destinations]] and [hl7]. See docs/dicom.md and docs/hl7.md.
+// Where a gateway sends results: [dicom.reports], [[dicom.destinations]] and [hl7]. See docs/reference/dicom.md and
+// docs/reference/hl7.md.
 #pragma once
 
 #include <optional>

@@ -1,7 +1,7 @@
 // Decides what an event does to the stored requests that it concerns. Pure: it reads no clock and no database.
 //
 // Every rule compares UIDs, identifiers or digests for equality. Whose image an image is, the PACS decides before each
-// report, so no rule here estimates that. See journal/gateway-decisions.md, and "Resends" in docs/gateway.md.
+// report, so no rule here estimates that. See journal/gateway-decisions.md, and docs/reference/corrections.md.
 #pragma once
 
 #include <map>

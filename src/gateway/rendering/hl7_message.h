@@ -1,4 +1,4 @@
-// The HL7 2.5.1 message of a result, and its acknowledgement. docs/hl7.md lists the fields.
+// The HL7 2.5.1 message of a result, and its acknowledgement. docs/reference/hl7.md lists the fields.
 #pragma once
 
 #include "gateway/core/site_findings.h"

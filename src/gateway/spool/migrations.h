@@ -1,4 +1,4 @@
-// The spool's tables, as numbered migrations. See docs/formats.md.
+// The spool's tables, as numbered migrations. See docs/reference/formats.md.
 #pragma once
 
 #include "storage/sql_connection.h"

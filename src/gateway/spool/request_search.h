@@ -1,4 +1,4 @@
-// Finds, cancels and erases the requests of one patient or study. See docs/patients.md.
+// Finds, cancels and erases the requests of one patient or study. See docs/reference/patients.md.
 //
 // Each function runs in short transactions, so that other scans are not delayed. After an error, repeat the search.
 #pragma once

@@ -1,4 +1,4 @@
-// Where a spool is, and its options. See docs/formats.md.
+// Where a spool is, and its options. See docs/reference/formats.md.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,5 @@
-// A gateway's copy of the tombstones, in a file that a restore of the spool leaves as it is. See docs/formats.md.
+// A gateway's copy of the tombstones, in a file that a restore of the spool leaves as it is. See
+// docs/reference/formats.md.
 #pragma once
 
 #include <filesystem>

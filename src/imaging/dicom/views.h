@@ -1,5 +1,5 @@
 // The view of a DICOM image. An image is scored only if it names a listed view, and nothing in it contradicts that
-// view. See docs/images.md#the-view.
+// view. See docs/reference/images.md#the-view.
 #pragma once
 
 #include "imaging/dicom_attributes.h"

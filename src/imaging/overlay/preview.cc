@@ -13,7 +13,7 @@
 namespace twinfer::imaging {
 namespace {
 
-// Little-endian, and followed by the samples. See docs/formats.md.
+// Little-endian, and followed by the samples. See docs/reference/formats.md.
 struct Header {
   uint32_t source_height;
   uint32_t source_width;

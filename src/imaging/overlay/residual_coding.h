@@ -1,4 +1,4 @@
-// Compresses 8-bit samples with an error of at most 2 levels. See docs/formats.md.
+// Compresses 8-bit samples with an error of at most 2 levels. See docs/reference/formats.md.
 //
 // JPEG-LS has the same bound, but predicts each sample from its left neighbour, so it runs one sample at a time. This
 // predicts from the row above, so its loops are vectorised.

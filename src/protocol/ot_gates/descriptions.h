@@ -1,6 +1,6 @@
 // The protocols of the dealer-free gates, for given networks and digits. Each takes additive shares of its input,
-// computes the carries of the sum of those shares, and returns this side's additive share. See docs/gates.md. Each has
-// the levels of its carries, and one more.
+// computes the carries of the sum of those shares, and returns this side's additive share. See docs/internals/gates.md.
+// Each has the levels of its carries, and one more.
 #pragma once
 
 #include "protocol/gates/gate.h"

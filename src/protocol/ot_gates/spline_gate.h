@@ -1,4 +1,4 @@
-// model::Spline on OTs. The gate's input is u = x - get_first_input() * 2^shift. See docs/gates.md.
+// model::Spline on OTs. The gate's input is u = x - get_first_input() * 2^shift. See docs/internals/gates.md.
 //
 //   1. Carries, 1 to 3 levels: the bits of u that index the table (window_bits.h). XOR with the sign mirrors them.
 //   2. Look-up, 1 or 2 levels: the bits of the segment's intercept and slope (table_lookup.h). The first also converts

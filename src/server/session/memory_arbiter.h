@@ -1,4 +1,4 @@
-// Moves memory between the versions of a session when they do not fit together. See docs/sessions.md#memory.
+// Moves memory between the versions of a session when they do not fit together. See docs/internals/sessions.md#memory.
 #pragma once
 
 #include <optional>

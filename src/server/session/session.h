@@ -1,5 +1,5 @@
 // One session of a pair. Its weight masks, bundles and attempts live only here, and its destruction wipes them and
-// answers every attempt. See docs/sessions.md.
+// answers every attempt. See docs/internals/sessions.md.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,5 @@
 // The triples of one version's future bundles. They are most of a bundle's traffic and a small part of its memory, so a
-// pair without dealers holds more of them than of complete bundles. See docs/sessions.md#bundle-pool.
+// pair without dealers holds more of them than of complete bundles. See docs/internals/sessions.md#bundle-pool.
 #pragma once
 
 #include <list>

@@ -1,4 +1,4 @@
-// A session's first OT job: fresh nonces, then ot/bootstrap.h in both directions. See docs/generation.md.
+// A session's first OT job: fresh nonces, then ot/bootstrap.h in both directions. See docs/internals/generation.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// A session's OTs: the bootstrap, and then one pad job per bundle, which overlap. See docs/generation.md.
+// A session's OTs: the bootstrap, and then one pad job per bundle, which overlap. See docs/internals/generation.md.
 #pragma once
 
 #include <list>

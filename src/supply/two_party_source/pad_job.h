@@ -1,4 +1,4 @@
-// One bundle's random OTs: ot/extension.h in both directions. See docs/generation.md.
+// One bundle's random OTs: ot/extension.h in both directions. See docs/internals/generation.md.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,5 @@
-// Bundles that the two servers generate together, as background jobs of their engines. See docs/generation.md.
+// Bundles that the two servers generate together, as background jobs of their engines. See
+// docs/internals/generation.md.
 //
 //   Once per session:      OT bootstrap.
 //   Once per weight mask:  digests.

@@ -114,7 +114,7 @@ def read_wire_logs(directory: Path) -> tuple[list[Json], npt.NDArray[np.void]]:
 
 
 def compute_reference(binary: Path, model: Path, scan: Path, scan_indices: list[int]) -> Iterator[list[int]]:
-    """Builds each input as docs/hospitals.md describes, without the load generator's code."""
+    """Builds each input as docs/reference/clients.md describes, without the load generator's code."""
     pixels = np.array(Image.open(scan))
     with tempfile.TemporaryDirectory() as directory:
         for position, scan_index in enumerate(scan_indices):

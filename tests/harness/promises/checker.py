@@ -41,7 +41,7 @@ from harness.promises.scans import (
 from harness.promises.timeline import Interval, Timeline
 
 TENSOR_TIMEOUT_S = 50  # The default of `http.synchronous_timeout_s`.
-RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/sessions.md.
+RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/internals/sessions.md.
 REPORT_KEYS = ("scores", "findings")
 RESULT_KEYS = (*REPORT_KEYS, "logits", "logits_fixed_point", "heat_maps", "heat_maps_fixed_point", "heat_map_regions")
 OPTIONAL_RESULT_KEYS = ("empty_heat_maps",)
