@@ -36,7 +36,7 @@ include(cmake/modules.cmake)
 
 # A module includes only the modules before it.
 add_subdirectory(proto)
-foreach(module base admission placement storage wire identity config imaging ring lattice ot model protocol compiler pipeline transport
+foreach(module base admission placement storage wire identity config ring imaging lattice ot model protocol compiler pipeline transport
         ledger usage model_store dealer supply server client gateway node local_cluster cli)
   add_subdirectory(src/${module})
 endforeach()

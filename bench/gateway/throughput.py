@@ -1,6 +1,6 @@
 """Measures the images per second that get each model's report and overlay, and the gateways' CPU time per image.
 
-Senders offer new patients' images while fewer than --max-backlog lack a result, and the time ends with the last overlay.
+Senders offer new patients' images while fewer than --max-backlog lack a result. The time ends with the last overlay.
 The models have two layers and heat maps, and dealers supply an unshaped pair, so the gateways limit the rate.
 Examples: scripts/bench gateway/throughput.py --model-count 5
           scripts/bench gateway/throughput.py --shape 64 64 --gateways 4 --gateway-cores 4 --database-round-trip-ms 1

@@ -12,7 +12,7 @@ include_directories(SYSTEM ${GDCM_INCLUDE_DIRECTORY})
 # A fused multiply-add would change the resize coefficients on some CPUs.
 add_compile_options(-ffp-contract=off)
 twinfer_add_module(imaging NO_UNITY_BUILD
-                   LIBRARIES twinfer_base PNG::PNG JPEG::JPEG PkgConfig::EXIF gdcmjpeg12 gdcmjpeg16
+                   LIBRARIES twinfer_ring PNG::PNG JPEG::JPEG PkgConfig::EXIF gdcmjpeg12 gdcmjpeg16
                    PkgConfig::CODECS PkgConfig::SECCOMP dcmdata oflog ofstd absl::strings nlohmann_json::nlohmann_json
                    TEST_LIBRARIES twinfer_base_testing)
 target_link_libraries(twinfer_imaging PRIVATE PkgConfig::PANGO)

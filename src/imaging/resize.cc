@@ -3,14 +3,13 @@
 #include "imaging/resize.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <numbers>
 
+#include "imaging/row_kernels.h"
+
 namespace twinfer::imaging {
 namespace {
-
-constexpr int kFractionBits = 22;
 
 // One output sample is the weighted sum of consecutive input samples.
 struct Filter {
@@ -48,89 +47,48 @@ std::vector<Filter> compute_filters(uint32_t input_size, ResizeAxis axis, Resize
   for (const Taps& taps : list_pillow_taps(input_size, axis, resize_filter)) {
     Filter& filter = filters.emplace_back(Filter{taps[0].input_index});
     for (const Tap& tap : taps) {
-      filter.coefficients.push_back(std::trunc(std::copysign(0.5, tap.weight) + tap.weight * (1 << kFractionBits)));
+      filter.coefficients.push_back(std::trunc(std::copysign(0.5, tap.weight) + tap.weight * (1 << kCoefficientFractionBits)));
     }
   }
   return filters;
 }
 
-uint8_t round_to_sample(int32_t sum) { return std::clamp((sum + (1 << (kFractionBits - 1))) >> kFractionBits, 0, 255); }
-
-// A filter's coefficients as `high` * 2^kLowBitCount + `low`, padded with zeros to whole vectors. Every CPU has a
-// vector instruction for the dot product of 16-bit integers.
-struct SplitFilter {
-  static constexpr int kLowBitCount = 11;
-  static constexpr size_t kVectorSize = 8;
-
-  size_t first_input_index;
-  size_t vector_count;
-  std::vector<int16_t> high;
-  std::vector<int16_t> low;
-
-  explicit SplitFilter(const Filter& filter)
-      : first_input_index(filter.first_input_index),
-        vector_count((filter.coefficients.size() + kVectorSize - 1) / kVectorSize),
-        high(vector_count * kVectorSize),
-        low(high.size()) {
-    for (size_t index = 0; index < filter.coefficients.size(); ++index) {
-      high[index] = static_cast<int16_t>(filter.coefficients[index] >> kLowBitCount);
-      low[index] = static_cast<int16_t>(filter.coefficients[index] & ((1 << kLowBitCount) - 1));
-    }
-  }
-
-  // `row` is followed by kVectorSize further samples.
-  int32_t compute_sum(const int16_t* row) const {
-    int32_t high_sum = 0;
-    int32_t low_sum = 0;
-    for (size_t index = 0; index < vector_count * kVectorSize; ++index) {
-      high_sum += high[index] * row[first_input_index + index];
-      low_sum += low[index] * row[first_input_index + index];
-    }
-    return static_cast<int32_t>(int64_t{high_sum} * (1 << kLowBitCount) + low_sum);
-  }
-};
-
-template <size_t kChannelCount>
+// Transposes each strip of rows, so that a vector's lanes have one coefficient.
 Image resize_horizontally(const Image& image, ResizeAxis columns, ResizeFilter resize_filter) {
-  const std::vector<Filter> whole_filters = compute_filters(image.width, columns, resize_filter);
-  const std::vector<SplitFilter> filters(whole_filters.begin(), whole_filters.end());
-  Image output = allocate_image(image.height, columns.count, kChannelCount);
-  const size_t width = image.width;
-  std::vector<int16_t> samples(width + SplitFilter::kVectorSize);
-  for (size_t row = 0; row < image.height; ++row) {
-    for (size_t channel = 0; channel < kChannelCount; ++channel) {
-      const uint8_t* source = &image.samples[row * image.get_row_size() + channel];
-      for (size_t column = 0; column < width; ++column) {
-        samples[column] = source[column * kChannelCount];
-      }
-      uint8_t* destination = &output.samples[row * output.get_row_size() + channel];
-      for (size_t index = 0; const SplitFilter& filter : filters) {
-        destination[kChannelCount * index++] = round_to_sample(filter.compute_sum(samples.data()));
-      }
+  constexpr size_t kStripHeight = 64;
+  const std::vector<Filter> filters = compute_filters(image.width, columns, resize_filter);
+  Image output = allocate_image(image.height, columns.count, image.channel_count);
+  const size_t input_size = image.get_row_size();
+  const size_t output_size = output.get_row_size();
+  const size_t pixel_stride = image.channel_count * kStripHeight;
+  std::vector<uint8_t> input_strip(input_size * kStripHeight);
+  std::vector<uint8_t> output_strip(output_size * kStripHeight);
+  for (size_t row = 0; row < image.height; row += kStripHeight) {
+    const size_t row_count = std::min(kStripHeight, image.height - row);
+    transpose_bytes(&image.samples[row * input_size], input_size, row_count, input_size, input_strip.data(),
+                    kStripHeight);
+    for (size_t column = 0; column < filters.size(); ++column) {
+      sum_weighted_rows(&input_strip[filters[column].first_input_index * pixel_stride], pixel_stride,
+                        filters[column].coefficients, {&output_strip[column * pixel_stride], pixel_stride});
     }
+    transpose_bytes(output_strip.data(), kStripHeight, output_size, row_count, &output.samples[row * output_size],
+                    output_size);
   }
   return output;
 }
 
 Image resize_vertically(const Image& image, ResizeAxis rows, ResizeFilter resize_filter) {
   Image output = allocate_image(rows.count, image.width, image.channel_count);
-  uint8_t* destination = output.samples.data();
-  for (const Filter& filter : compute_filters(image.height, rows, resize_filter)) {
-    const uint8_t* source = &image.samples[filter.first_input_index * image.get_row_size()];
-    std::vector<int32_t> sums(image.get_row_size());
-    for (const int32_t coefficient : filter.coefficients) {
-      for (int32_t& sum : sums) {
-        sum += coefficient * *source++;
-      }
-    }
-    destination = std::transform(sums.begin(), sums.end(), destination, round_to_sample);
+  const size_t row_size = image.get_row_size();
+  for (size_t row = 0; const Filter& filter : compute_filters(image.height, rows, resize_filter)) {
+    sum_weighted_rows(&image.samples[filter.first_input_index * row_size], row_size, filter.coefficients,
+                      {&output.samples[row++ * row_size], row_size});
   }
   return output;
 }
 
 Image resize_like_pillow(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter resize_filter) {
-  const auto resize_rows = image.channel_count == 1 ? resize_horizontally<1> : resize_horizontally<3>;
-  return resize_vertically(resize_rows(image, columns, resize_filter), rows, resize_filter);
+  return resize_vertically(resize_horizontally(image, columns, resize_filter), rows, resize_filter);
 }
 
 }  // namespace

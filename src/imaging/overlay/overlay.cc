@@ -1,18 +1,17 @@
 #include "imaging/overlay/overlay.h"
-#include "imaging/resize.h"
 
-#include <endian.h>
 #include <png.h>
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
+
+#include "imaging/resize.h"
+#include "imaging/row_kernels.h"
 
 namespace twinfer::imaging {
 namespace {
 
 constexpr uint32_t kMinShownSideLength = 512;
-constexpr float kMaxOpacity = 0.5F;  // The anatomy stays visible.
 
 // The Catmull-Rom interpolation of a grid's axis at the centre of one pixel.
 struct Taps {
@@ -40,17 +39,14 @@ std::vector<Taps> compute_taps(uint32_t pixel_count, AxisRange input, AxisRange 
   return axis;
 }
 
-// One row of each colour channel, on which the compiler vectorises the loops.
-using RowPlanes = std::array<std::vector<uint8_t>, 3>;
-
 // A layer's grid, interpolated for an image of `height` x `width`.
 class LayerTint {
  public:
   LayerTint(const HeatLayer& layer, const ImageRegion& region, uint32_t height, uint32_t width)
       : layer_(layer),
         row_taps_(compute_taps(height, region.rows, layer.region.rows, layer.height)),
-        wide_rows_(size_t{layer.height} * width),
-        opacities_(width) {
+        width_(width),
+        wide_rows_(size_t{layer.height} * width) {
     const std::vector<Taps> columns = compute_taps(width, region.columns, layer.region.columns, layer.width);
     for (size_t index = 0; index < wide_rows_.size(); ++index) {
       const Taps& taps = columns[index % width];
@@ -60,56 +56,28 @@ class LayerTint {
     }
   }
 
-  // Without a branch, so that the time does not depend on the levels.
-  void tint_row(size_t row, RowPlanes& planes) {
-    const size_t width = opacities_.size();
-    const std::array<float, 4> weights = row_taps_[row].weights;
-    std::array<const float*, 4> sources{};
-    std::ranges::transform(row_taps_[row].indices, sources.begin(),
-                           [&](size_t index) { return &wide_rows_[index * width]; });
-    for (size_t column = 0; column < width; ++column) {
-      const float level = weights[0] * sources[0][column] + weights[1] * sources[1][column] +
-                          weights[2] * sources[2][column] + weights[3] * sources[3][column];
-      opacities_[column] = static_cast<int16_t>(
-          std::clamp(static_cast<int>(256 * kMaxOpacity * (2 * level - 1)), 0, static_cast<int>(256 * kMaxOpacity)));
-    }
-    for (size_t channel = 0; channel < planes.size(); ++channel) {
-      // The product fits into 16 bits, since an opacity is at most 128.
-      std::transform(opacities_.begin(), opacities_.end(), planes[channel].begin(), planes[channel].begin(),
-                     [colour = layer_.colour[channel]](int16_t opacity, uint8_t sample) {
-                       return static_cast<uint8_t>(sample + static_cast<int16_t>(opacity * (colour - sample)) / 256);
-                     });
-    }
+  void tint_row(size_t row, RowPlanes planes) const {
+    std::array<const float*, 4> level_rows{};
+    std::ranges::transform(row_taps_[row].indices, level_rows.begin(),
+                           [&](size_t index) { return &wide_rows_[index * width_]; });
+    tint_planes(level_rows, row_taps_[row].weights, layer_.colour, width_, planes);
   }
 
  private:
   const HeatLayer& layer_;
   const std::vector<Taps> row_taps_;
+  const size_t width_;
   std::vector<float> wide_rows_;
-  std::vector<int16_t> opacities_;
 };
 
-void split_channels(const Image& scan, size_t row, RowPlanes& planes) {
+void split_channels(const Image& scan, size_t row, RowPlanes planes) {
   const uint8_t* source = &scan.samples[row * scan.get_row_size()];
   for (size_t channel = 0; channel < planes.size(); ++channel) {
-    planes[channel].assign(source, source + scan.width);
+    std::copy_n(source, scan.width, planes[channel]);
     for (size_t column = 0; scan.channel_count > 1 && column < scan.width; ++column) {
       planes[channel][column] = source[planes.size() * column + channel];
     }
   }
-}
-
-// Builds words in a vectorised loop, and stores them overlapping. That takes a third of the stores.
-void merge_channels(const RowPlanes& planes, std::span<uint32_t> words, uint8_t* destination) {
-  const auto [red, green, blue] = std::tuple(planes[0].data(), planes[1].data(), planes[2].data());
-  for (size_t column = 0; column < words.size(); ++column) {
-    words[column] = htole32(red[column] | green[column] << 8 | blue[column] << 16);
-  }
-#pragma GCC unroll 4
-  for (size_t column = 0; column < words.size() - 1; ++column) {
-    std::memcpy(destination + 3 * column, &words[column], sizeof(uint32_t));
-  }
-  std::memcpy(destination + 3 * (words.size() - 1), &words.back(), 3);
 }
 
 // Writes the top left of `picture`, which is RGB. The first layer is on top.
@@ -118,12 +86,13 @@ void draw_tinted_scan(const Image& scan, std::span<const HeatLayer> layers, cons
   for (const HeatLayer& layer : layers) {
     tints.emplace_back(layer, region, scan.height, scan.width);
   }
-  RowPlanes planes;
-  std::vector<uint32_t> words(scan.width);
+  const size_t width = scan.width;
+  std::vector<uint8_t> samples(3 * width);
+  const RowPlanes planes = {samples.data(), &samples[width], &samples[2 * width]};
   for (size_t row = 0; row < scan.height; ++row) {
     split_channels(scan, row, planes);
-    std::for_each(tints.rbegin(), tints.rend(), [&](LayerTint& tint) { tint.tint_row(row, planes); });
-    merge_channels(planes, words, &picture.samples[row * picture.get_row_size()]);
+    std::for_each(tints.rbegin(), tints.rend(), [&](const LayerTint& tint) { tint.tint_row(row, planes); });
+    interleave_row_planes(planes, width, &picture.samples[row * picture.get_row_size()]);
   }
 }
 

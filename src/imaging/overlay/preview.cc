@@ -9,6 +9,7 @@
 #include "imaging/dicom/orientation.h"
 #include "imaging/overlay/residual_coding.h"
 #include "imaging/resize.h"
+#include "imaging/row_kernels.h"
 
 namespace twinfer::imaging {
 namespace {
@@ -36,31 +37,23 @@ std::string compress_jpeg_ls(const Image& image) {
   return {stream.get(), encoder.destination(stream.get(), capacity).encode(image.samples)};
 }
 
+static_assert(kMaxImageSideLength <= 16 * kMaxPreviewSideLength, "see average_windows()");
+
 // The mean of each block of `factor` x `factor` pixels. Omits incomplete blocks.
 Image average_blocks(const Image& image, uint32_t factor) {
   Image result = allocate_image(image.height / factor, image.width / factor, image.channel_count);
   const size_t row_size = image.get_row_size();
   const size_t channel_count = image.channel_count;
   const size_t block_size = factor * channel_count;
-  const uint32_t reciprocal = (1U << 20) / (factor * factor);
   std::vector<uint16_t> column_sums(row_size);
-  std::vector<uint32_t> sums(row_size - (block_size - channel_count));  // Of the block that starts at each sample.
+  std::vector<uint8_t> means(row_size - (block_size - channel_count));  // Of the block that starts at each sample.
   for (size_t row = 0; row < result.height; ++row) {
-    std::ranges::fill(column_sums, 0);
-    std::ranges::fill(sums, 0);
-    for (size_t offset = 0; offset < factor; ++offset) {
-      std::transform(column_sums.begin(), column_sums.end(), &image.samples[(row * factor + offset) * row_size],
-                     column_sums.begin(), std::plus());
-    }
-    for (size_t offset = 0; offset < block_size; offset += channel_count) {
-      std::transform(sums.begin(), sums.end(), &column_sums[offset], sums.begin(), std::plus());
-    }
-    const uint32_t* source = sums.data();
+    average_windows(&image.samples[row * factor * row_size], factor, channel_count, column_sums, means);
+    const uint8_t* source = means.data();
     uint8_t* destination = &result.samples[row * result.get_row_size()];
     for (size_t channel = 0; channel < channel_count; ++channel) {
       for (size_t column = 0, width = result.width; column < width; ++column) {
-        destination[column * channel_count + channel] =
-            (source[column * block_size + channel] * reciprocal + (1U << 19)) >> 20;
+        destination[column * channel_count + channel] = source[column * block_size + channel];
       }
     }
   }
