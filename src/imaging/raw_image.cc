@@ -41,7 +41,7 @@ Image scale_samples(const RawImage& image, uint32_t shift, uint32_t white_level)
   for (uint32_t value = 0; value <= get_max_value(image.bit_depth); ++value) {
     table[value] = std::min(value >> shift, white_level) * 255 * 256 / white_level + kExactFraction;
   }
-  return map_samples(image, table);
+  return map_samples(image.get_view(), table);
 }
 
 // Selects one byte of each sample's entry. A table of bytes takes half of the cache, and 14 bits of it fit into L1.
@@ -79,7 +79,7 @@ RawImage interleave_planes(RawImage image) {
   return image;
 }
 
-Image map_samples(const RawImage& image, std::span<const uint16_t, kRawValueCount> table, bool needs_fractions) {
+Image map_samples(const RawView& image, std::span<const uint16_t, kRawValueCount> table, bool needs_fractions) {
   Image mapped = allocate_image(image.height, image.width, image.channel_count);
   look_up_bytes(image.samples, table, /*shift=*/8, mapped.samples);
   if (needs_fractions && image.channel_count == 1 &&

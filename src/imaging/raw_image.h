@@ -8,6 +8,15 @@
 
 namespace twinfer::imaging {
 
+// A RawImage whose samples are elsewhere, such as in the file.
+struct RawView {
+  uint32_t height = 0;
+  uint32_t width = 0;
+  uint32_t channel_count = 0;
+  uint32_t bit_depth = 0;
+  std::span<const uint16_t> samples;
+};
+
 // Channels-last.
 struct RawImage {
   uint32_t height = 0;
@@ -15,6 +24,8 @@ struct RawImage {
   uint32_t channel_count = 0;
   uint32_t bit_depth = 0;
   std::vector<uint16_t> samples;
+
+  RawView get_view() const { return {height, width, channel_count, bit_depth, samples}; }
 };
 
 inline constexpr size_t kRawValueCount = size_t{1} << 16;
@@ -26,7 +37,7 @@ bool is_scaled_up(const RawImage& image, uint32_t source_bits);
 RawImage interleave_planes(RawImage image);
 
 // Replaces each sample with its entry in `table`, which is 256 * sample + fraction. Only a gray image gets fractions.
-Image map_samples(const RawImage& image, std::span<const uint16_t, kRawValueCount> table, bool needs_fractions = true);
+Image map_samples(const RawView& image, std::span<const uint16_t, kRawValueCount> table, bool needs_fractions = true);
 
 // White is the largest value of `bit_depth` bits. `significant_bits` is a PNG's sBIT: the samples are then scaled up
 // from that depth, as the standard demands, or recognisably unscaled. Without it, an image of more than 8 bits that

@@ -47,7 +47,8 @@ std::vector<Filter> compute_filters(uint32_t input_size, ResizeAxis axis, Resize
   for (const Taps& taps : list_pillow_taps(input_size, axis, resize_filter)) {
     Filter& filter = filters.emplace_back(Filter{taps[0].input_index});
     for (const Tap& tap : taps) {
-      filter.coefficients.push_back(std::trunc(std::copysign(0.5, tap.weight) + tap.weight * (1 << kCoefficientFractionBits)));
+      filter.coefficients.push_back(
+          std::trunc(std::copysign(0.5, tap.weight) + tap.weight * (1 << kCoefficientFractionBits)));
     }
   }
   return filters;

@@ -83,7 +83,8 @@ void tint_planes(std::array<const float*, 4> level_rows, std::array<float, 4> we
       const size_t column = start + index;
       const float level = weights[0] * level_rows[0][column] + weights[1] * level_rows[1][column] +
                           weights[2] * level_rows[2][column] + weights[3] * level_rows[3][column];
-      opacities[index] = static_cast<int16_t>(std::clamp(static_cast<int>(kMaxOpacity * (2 * level - 1)), 0, int{kMaxOpacity}));
+      opacities[index] =
+          static_cast<int16_t>(std::clamp(static_cast<int>(kMaxOpacity * (2 * level - 1)), 0, int{kMaxOpacity}));
     }
     for (size_t channel = 0; channel < planes.size(); ++channel) {
       uint8_t* samples = planes[channel] + start;

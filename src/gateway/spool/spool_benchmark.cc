@@ -94,10 +94,11 @@ class SpoolWeek : public testing::SpoolFixture {
           measure_ms([&] { TWINFER_CHECK(erase_requests(spool_->get_database(), matches)->requests.size() == 1); }));
     }
     std::ranges::for_each(times_ms, std::ranges::sort);
-    fmt::print("{} scans: {} of {} MiB, file {} MiB; acceptance {:.2f}, search {:.2f}, erasure {:.2f} ms (max {:.0f})\n",
-               scan_count_, usage.result_bytes >> 20, options_.result_limit_bytes >> 20,
-               std::filesystem::file_size(directory_ / kSpoolFileName) >> 20, times_ms[0][kProbeCount / 2],
-               times_ms[1][kProbeCount / 2], times_ms[2][kProbeCount / 2], times_ms[2].back());
+    fmt::print(
+        "{} scans: {} of {} MiB, file {} MiB; acceptance {:.2f}, search {:.2f}, erasure {:.2f} ms (max {:.0f})\n",
+        scan_count_, usage.result_bytes >> 20, options_.result_limit_bytes >> 20,
+        std::filesystem::file_size(directory_ / kSpoolFileName) >> 20, times_ms[0][kProbeCount / 2],
+        times_ms[1][kProbeCount / 2], times_ms[2][kProbeCount / 2], times_ms[2].back());
     std::ignore = std::fflush(stdout);
   }
 

@@ -44,13 +44,13 @@ Result<double> find_palette_white(const std::array<LookupTable, 3>& tables) {
 
 }  // namespace
 
-Result<Image> render_colour(const RawImage& image, const SampleFormat& format, bool is_ybr) {
+Result<Image> render_colour(const RawView& image, const SampleFormat& format, bool is_ybr) {
   if (format.is_signed) {
     return make_attribute_error(DCM_PixelRepresentation, "is signed, which a colour image does not allow");
   }
-  RawImage stored = image;
-  stored.bit_depth = format.bits_stored;
-  std::ranges::transform(stored.samples, stored.samples.begin(),
+  RawImage stored = {image.height, image.width, image.channel_count, format.bits_stored};
+  stored.samples.resize(image.samples.size());
+  std::ranges::transform(image.samples, stored.samples.begin(),
                          [&](uint16_t sample) { return get_stored_value(sample, format); });
   TWINFER_ASSIGN_OR_RETURN(Image rendered, reduce_to_8_bits(stored));
   if (is_ybr) {
@@ -59,7 +59,7 @@ Result<Image> render_colour(const RawImage& image, const SampleFormat& format, b
   return rendered;
 }
 
-Result<Image> render_palette(DcmItem& dataset, const RawImage& image, const SampleFormat& format) {
+Result<Image> render_palette(DcmItem& dataset, const RawView& image, const SampleFormat& format) {
   const std::array<std::pair<DcmTagKey, DcmTagKey>, 3> tags = {
       {{DCM_RedPaletteColorLookupTableDescriptor, DCM_RedPaletteColorLookupTableData},
        {DCM_GreenPaletteColorLookupTableDescriptor, DCM_GreenPaletteColorLookupTableData},

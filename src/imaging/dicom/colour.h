@@ -6,9 +6,9 @@
 namespace twinfer::imaging {
 
 // `image` has three channels: red, green and blue, or with `is_ybr` the luminance and chrominances of YBR_FULL.
-Result<Image> render_colour(const RawImage& image, const SampleFormat& format, bool is_ybr);
+Result<Image> render_colour(const RawView& image, const SampleFormat& format, bool is_ybr);
 
 // `image` has one channel of indexes.
-Result<Image> render_palette(DcmItem& dataset, const RawImage& image, const SampleFormat& format);
+Result<Image> render_palette(DcmItem& dataset, const RawView& image, const SampleFormat& format);
 
 }  // namespace twinfer::imaging

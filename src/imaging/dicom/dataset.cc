@@ -4,6 +4,9 @@
 #include <dcmtk/dcmdata/dcmetinf.h>
 #include <dcmtk/oflog/oflog.h>
 
+#include <bit>
+#include <optional>
+
 #include "imaging/dicom_attributes.h"
 
 namespace twinfer::imaging {
@@ -12,6 +15,62 @@ namespace {
 constexpr size_t kPreambleByteCount = 128;
 constexpr std::string_view kMagic = "DICM";
 constexpr size_t kMaxUidByteCount = 64;
+
+// Lets DCMTK load a value when it is first read.
+class ValueLoader final : public DcmInputStreamFactory {
+ public:
+  explicit ValueLoader(std::string_view contents) : contents_(contents) {}
+
+  // From the value's start to the file's end.
+  std::string_view get_contents() const { return contents_; }
+
+  DcmInputStream* create() const override {
+    auto stream = std::make_unique<DcmInputBufferStream>();
+    stream->setBuffer(contents_.data(), offile_off_t(contents_.size()));
+    stream->setEos();
+    return stream.release();
+  }
+  DcmInputStreamFactory* clone() const override { return new ValueLoader(contents_); }
+  // DCMTK has no type for another class, and casts only for the first one.
+  DcmInputStreamFactoryType ident() const override { return DFT_DcmInputTempFileStreamFactory; }
+
+ private:
+  const std::string_view contents_;
+};
+
+class FileContentsStream final : public DcmInputBufferStream {
+ public:
+  FileContentsStream(std::string_view contents, bool defers_values)
+      : contents_(contents), defers_values_(defers_values) {
+    DcmInputBufferStream::setBuffer(contents.data(), offile_off_t(contents.size()));
+    DcmInputBufferStream::setEos();
+  }
+
+  // The offsets of a deflated data set are not the file's.
+  OFCondition installCompressionFilter(E_StreamCompression filter) override {
+    defers_values_ = false;
+    return DcmInputBufferStream::installCompressionFilter(filter);
+  }
+  DcmInputStreamFactory* newFactory() const override {
+    return defers_values_ ? new ValueLoader(contents_.substr(size_t(tell()))) : nullptr;
+  }
+
+ private:
+  const std::string_view contents_;
+  bool defers_values_;
+};
+
+// Absent if DCMTK has loaded it. Shorter than the element's length in a truncated file.
+std::optional<std::string_view> find_deferred_value(const DcmElement& element) {
+  const auto* loader = static_cast<const ValueLoader*>(element.getInputStream());
+  return loader != nullptr ? std::optional(loader->get_contents().substr(0, element.getLengthField())) : std::nullopt;
+}
+
+// DCMTK marks a deferred value as ready even if the file ends within it.
+bool is_complete(const DcmElement& element) {
+  const std::optional<std::string_view> value = find_deferred_value(element);
+  return element.transferState() == ERW_ready && (!value || value->size() == element.getLengthField());
+}
 
 bool has_preamble(std::string_view contents) {
   return contents.size() > kPreambleByteCount && contents.substr(kPreambleByteCount).starts_with(kMagic);
@@ -68,17 +127,16 @@ Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_co
   }
   // Some writers declare explicit VR for an implicit data set, or the reverse.
   dcmAutoDetectDatasetXfer.set(OFTrue);
-  const DcmTagKey stop_tag = extent == DicomExtent::kWholeImage ? DCM_UndefinedTagKey : DCM_PixelData;
-  DcmInputBufferStream stream;
-  stream.setBuffer(file_contents.data(), file_contents.size());
-  stream.setEos();
+  const bool is_in_place = extent == DicomExtent::kWholeImageInPlace;
+  const DcmTagKey stop_tag = is_in_place || extent == DicomExtent::kWholeImage ? DCM_UndefinedTagKey : DCM_PixelData;
+  FileContentsStream stream(file_contents, is_in_place);
   auto file = std::make_unique<DcmFileFormat>();
   file->transferInit();
   const OFCondition condition = file->readUntilTag(stream, EXS_Unknown, EGL_noChange, DCM_MaxReadLength, stop_tag);
   // Some writers append bytes to the file. DCMTK's dcmStopParsingAfterElement crashes on some corrupt files.
   DcmElement* pixel_data = nullptr;
-  const bool has_whole_image = file->getDataset()->findAndGetElement(DCM_PixelData, pixel_data).good() &&
-                               pixel_data->transferState() == ERW_ready;
+  const bool has_whole_image =
+      file->getDataset()->findAndGetElement(DCM_PixelData, pixel_data).good() && is_complete(*pixel_data);
   file->transferEnd();
   TWINFER_RETURN_IF_ERROR(check_transfer_syntax(*file->getMetaInfo()));
   if (has_whole_image) {
@@ -94,6 +152,14 @@ Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_co
     return make_error(ErrorCode::kInvalidArgument, "cannot parse DICOM: {}", condition.text());
   }
   return file;
+}
+
+std::span<const uint16_t> find_file_words(const DcmElement& element, const DcmXfer& syntax) {
+  const std::string_view value = find_deferred_value(element).value_or(std::string_view());
+  const bool is_usable = syntax.getByteOrder() == gLocalByteOrder && value.size() % sizeof(uint16_t) == 0 &&
+                         std::bit_cast<uintptr_t>(value.data()) % alignof(uint16_t) == 0;
+  return {is_usable ? reinterpret_cast<const uint16_t*>(value.data()) : nullptr,
+          is_usable ? value.size() / sizeof(uint16_t) : 0};
 }
 
 std::string get_string(DcmItem& item, const DcmTagKey& tag) {

@@ -161,7 +161,7 @@ Result<RawImage> read_compressed_frame(DcmPixelData& element, const DcmXfer& syn
   }
 }
 
-Result<Image> render_frame(DcmDataset& dataset, const RawImage& image, const PixelDescription& pixels,
+Result<Image> render_frame(DcmDataset& dataset, const RawView& image, const PixelDescription& pixels,
                            Windowing windowing, bool needs_fractions) {
   switch (pixels.colour_model) {
     case ColourModel::kGray:
@@ -185,7 +185,7 @@ Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing, 
   // The size is checked before the pixel data is read, which may inflate it.
   TWINFER_ASSIGN_OR_RETURN(const auto header, parse_dicom_file(file_contents, DicomExtent::kHeader));
   TWINFER_ASSIGN_OR_RETURN(PixelDescription pixels, read_pixel_description(*header->getDataset()));
-  TWINFER_ASSIGN_OR_RETURN(const auto file, parse_dicom_file(file_contents));
+  TWINFER_ASSIGN_OR_RETURN(const auto file, parse_dicom_file(file_contents, DicomExtent::kWholeImageInPlace));
   DcmDataset& dataset = *file->getDataset();
   DcmElement* element = nullptr;
   if (dataset.findAndGetElement(DCM_PixelData, element).bad() || element->ident() != EVR_PixelData) {
@@ -193,9 +193,14 @@ Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing, 
   }
   auto& pixel_data = static_cast<DcmPixelData&>(*element);
   const DcmXfer syntax(dataset.getOriginalXfer());
-  TWINFER_ASSIGN_OR_RETURN(const RawImage image, syntax.isEncapsulated()
-                                                     ? read_compressed_frame(pixel_data, syntax, pixels)
-                                                     : read_native_frame(pixel_data, pixels));
+  RawImage buffer;
+  if (syntax.isEncapsulated()) {
+    TWINFER_ASSIGN_OR_RETURN(buffer, read_compressed_frame(pixel_data, syntax, pixels));
+  }
+  TWINFER_ASSIGN_OR_RETURN(const RawView image,
+                           syntax.isEncapsulated()
+                               ? buffer.get_view()
+                               : read_native_frame(pixel_data, find_file_words(pixel_data, syntax), pixels, buffer));
   dataset.findAndDeleteElement(DCM_PixelData);  // The later buffers reuse its pages.
   if (image.height != pixels.height || image.width != pixels.width || image.channel_count != pixels.channel_count) {
     return make_error(

@@ -148,7 +148,7 @@ std::vector<bool> find_padding_samples(DcmItem& dataset, const SampleFormat& for
 }
 
 // The modality values of the pixels that are not padding.
-Histogram count_values(const RawImage& image, const std::vector<double>& values, const std::vector<bool>& is_padding,
+Histogram count_values(const RawView& image, const std::vector<double>& values, const std::vector<bool>& is_padding,
                        size_t stride) {
   std::vector<Histogram::Bin> bins = Histogram::count_samples<uint16_t>(image.samples, stride).get_bins();
   for (Histogram::Bin& bin : bins) {
@@ -217,7 +217,7 @@ int32_t get_stored_value(uint32_t sample, const SampleFormat& format) {
   return std::clamp((bits ^ sign_bit) - sign_bit, -limit, limit - 1);
 }
 
-Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const SampleFormat& format, Windowing windowing,
+Result<Image> render_grayscale(DcmItem& dataset, const RawView& image, const SampleFormat& format, Windowing windowing,
                                bool needs_fractions) {
   TWINFER_ASSIGN_OR_RETURN(const bool is_inverted, read_inversion(dataset));
   TWINFER_ASSIGN_OR_RETURN(const Transform modality_transform, read_modality_transform(dataset, format.is_signed));

@@ -20,7 +20,7 @@ int32_t get_stored_value(uint32_t sample, const SampleFormat& format);
 
 // Evaluates the pipeline once for each possible sample, then maps the image through that table. Refuses a
 // window that hides the image, and without one, outliers that would.
-Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const SampleFormat& format, Windowing windowing,
+Result<Image> render_grayscale(DcmItem& dataset, const RawView& image, const SampleFormat& format, Windowing windowing,
                                bool needs_fractions);
 
 }  // namespace twinfer::imaging

@@ -177,7 +177,7 @@ std::vector<int32_t> list_unclamped_values(const SampleFormat& format, uint32_t 
   return values;
 }
 
-Histogram count_mapped_samples(const RawImage& image, const std::vector<int32_t>& values) {
+Histogram count_mapped_samples(const RawView& image, const std::vector<int32_t>& values) {
   std::vector<Histogram::Bin> bins =
       Histogram::count_samples<uint16_t>(image.samples, select_pixel_stride(image.height, image.width)).get_bins();
   for (Histogram::Bin& bin : bins) {
@@ -186,7 +186,7 @@ Histogram count_mapped_samples(const RawImage& image, const std::vector<int32_t>
   return Histogram(std::move(bins));
 }
 
-bool exceeds_overshoot(const RawImage& image, const SampleFormat& format) {
+bool exceeds_overshoot(const RawView& image, const SampleFormat& format) {
   const Histogram histogram =
       count_mapped_samples(image, list_unclamped_values(format, format.bit_count)).remove_extremes();
   const double value_count = 1 << format.bits_stored;
@@ -202,7 +202,7 @@ struct JumpFractions {
   double carries = 0;   // Of those that jump only as declared, and are close in the other reading.
 };
 
-JumpFractions measure_jumps(const RawImage& image, const SampleFormat& format, const std::vector<int32_t>& other,
+JumpFractions measure_jumps(const RawView& image, const SampleFormat& format, const std::vector<int32_t>& other,
                             int32_t max_carry_difference) {
   const size_t row_size = size_t{image.width} * image.channel_count;
   const size_t stride = select_pixel_stride(image.height, image.width);
@@ -230,7 +230,7 @@ JumpFractions measure_jumps(const RawImage& image, const SampleFormat& format, c
 }
 
 // Whether every sample, as a 16-bit integer, is in the range of `bit_count` bits.
-bool fits_bit_count(const RawImage& image, uint32_t bit_count, bool is_signed) {
+bool fits_bit_count(const RawView& image, uint32_t bit_count, bool is_signed) {
   const uint16_t offset = is_signed ? 1U << (bit_count - 1) : 0;
   uint16_t bits = 0;
   for (const uint16_t sample : image.samples) {
@@ -241,7 +241,7 @@ bool fits_bit_count(const RawImage& image, uint32_t bit_count, bool is_signed) {
 
 // Whether both outer quarters of the declared range have values beyond the ringing that lossy compression adds to
 // a white label on black. Such a label has as many carries as a wrong sign.
-bool fills_outer_quarters(const RawImage& image, const SampleFormat& format) {
+bool fills_outer_quarters(const RawView& image, const SampleFormat& format) {
   const Histogram histogram = count_mapped_samples(image, list_unclamped_values(format, format.bit_count));
   const double value_count = 1 << format.bit_count;
   const double middle = format.is_signed ? 0 : value_count / 2;
@@ -258,7 +258,7 @@ bool fills_outer_quarters(const RawImage& image, const SampleFormat& format) {
 }
 
 // Whether the values continue smoothly across the ends of their range if they have the other PixelRepresentation.
-bool has_other_sign(const RawImage& image, const SampleFormat& format) {
+bool has_other_sign(const RawView& image, const SampleFormat& format) {
   SampleFormat other_format = format;
   other_format.is_signed = !format.is_signed;
   const JumpFractions jumps =
@@ -309,7 +309,7 @@ bool wraps_in_coarse_steps(std::span<const uint16_t> samples, uint16_t mask) {
 }
 
 // Whether the values are in the low bits, apart from black, and from markers or an overlay in the high bits.
-bool is_mostly_low_aligned(const RawImage& image, const SampleFormat& format) {
+bool is_mostly_low_aligned(const RawView& image, const SampleFormat& format) {
   const int32_t value_count = 1 << format.bit_count;
   size_t nonzero_count = 0;
   size_t fitting_count = 0;
@@ -331,7 +331,8 @@ Error make_wide_value_error() {
   return make_attribute_error(DCM_BitsStored, "is at most 16, but the pixel values have more bits");
 }
 
-Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& layout) {
+Result<RawView> read_native_frame(DcmPixelData& element, std::span<const uint16_t> file_words,
+                                  const FrameLayout& layout, RawImage& buffer) {
   if (layout.is_subsampled && layout.width % 2 != 0) {
     return make_attribute_error(DCM_Columns, "is odd, which YBR_FULL_422 does not allow");
   }
@@ -344,6 +345,9 @@ Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& lay
   if (element.getLength() < expected_byte_count) {
     return make_length_error("truncated");
   }
+  if (layout.channel_count == 1 && layout.bits_allocated == 16 && file_words.size_bytes() == expected_byte_count) {
+    return RawView{layout.height, layout.width, 1, 16, file_words};
+  }
   TWINFER_ASSIGN_OR_RETURN(std::vector<uint16_t> samples, read_samples(element, layout.bits_allocated));
   if (!is_excess_padding(samples, layout.height, row_size)) {
     return make_length_error("too long");
@@ -351,28 +355,30 @@ Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& lay
   samples.resize(layout.height * row_size);
   RawImage image = {layout.height, layout.width, layout.channel_count, std::min<uint32_t>(layout.bits_allocated, 16),
                     layout.is_subsampled ? repeat_chrominances(samples) : std::move(samples)};
-  return layout.is_planar && !layout.is_subsampled ? interleave_planes(std::move(image)) : std::move(image);
+  buffer = layout.is_planar && !layout.is_subsampled ? interleave_planes(std::move(image)) : std::move(image);
+  return buffer.get_view();
 }
 
-Status check_row_length(const RawImage& image, const FrameLayout& layout) {
+Status check_row_length(const RawView& image, const FrameLayout& layout) {
   std::vector<uint16_t> first_channel(image.channel_count > 1 ? size_t{image.height} * image.width : 0);
   for (size_t index = 0; index < first_channel.size(); ++index) {
     first_channel[index] = image.samples[index * image.channel_count];
   }
-  if (has_swapped_dimensions(image.channel_count > 1 ? first_channel : image.samples, layout)) {
+  if (has_swapped_dimensions(image.channel_count > 1 ? std::span<const uint16_t>(first_channel) : image.samples,
+                             layout)) {
     return make_attribute_error(DCM_Columns, "contradicts the pixels, whose rows have the length that Rows gives");
   }
   return {};
 }
 
-Status check_pixel_representation(const RawImage& image, const SampleFormat& format) {
+Status check_pixel_representation(const RawView& image, const SampleFormat& format) {
   if (has_other_sign(image, format)) {
     return make_attribute_error(DCM_PixelRepresentation, "contradicts the pixel values, which wrap around");
   }
   return {};
 }
 
-Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
+Status reconcile_sample_format(const RawView& image, SampleFormat& format) {
   const auto mask = static_cast<uint16_t>((1U << format.bit_count) - 1);
   // A codec's depth may be below BitsStored, and its highest bit is then a sign or a part of the value.
   const uint32_t whole_bit_count = std::max(image.bit_depth, format.is_signed ? format.bits_stored : 0);

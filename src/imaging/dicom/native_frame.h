@@ -19,17 +19,19 @@ struct FrameLayout {
 // For a sample of 32 bits whose high half is neither 0 nor a sign.
 Error make_wide_value_error();
 
-// Of 32 allocated bits, reads the low 16. Ignores padding after the frame, but refuses further pixels.
-Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& layout);
+// Of 32 allocated bits, reads the low 16. Ignores padding after the frame, but refuses further pixels. The samples
+// are `file_words`, which find_file_words() has returned, or else in `buffer`.
+Result<RawView> read_native_frame(DcmPixelData& element, std::span<const uint16_t> file_words,
+                                  const FrameLayout& layout, RawImage& buffer);
 
 // Corrects a HighBit that the samples contradict. Refuses samples that continue in the bits above BitsStored,
 // beyond the overshoot of a lossy codec.
-Status reconcile_sample_format(const RawImage& image, SampleFormat& format);
+Status reconcile_sample_format(const RawView& image, SampleFormat& format);
 
 // Refuses swapped Rows and Columns, for a frame whose encoding does not store its own dimensions.
-Status check_row_length(const RawImage& image, const FrameLayout& layout);
+Status check_row_length(const RawView& image, const FrameLayout& layout);
 
 // Refuses samples that wrap around in the PixelRepresentation of the reconciled `format`. Not for a palette's indices.
-Status check_pixel_representation(const RawImage& image, const SampleFormat& format);
+Status check_pixel_representation(const RawView& image, const SampleFormat& format);
 
 }  // namespace twinfer::imaging
