@@ -190,6 +190,26 @@ def test_image_in_another_series_of_its_study_keeps_its_report(gateway):
     assert (list_notes(gateway, scan), "recheck" in find_request(gateway, scan)) == ([], False)
 
 
+@each_kind_of_pacs
+@pytest.mark.parametrize(("view_position", "correction"), [("PA", "LL"), ("FRONTAL", "SWIMMERS")])
+def test_report_of_a_view_that_only_the_pacs_corrects_is_retracted(gateway, obeys_notes, view_position, correction):
+    gateway.pacs.index.obeys_rejection_notes = obeys_notes
+    scan = deliver_scan(gateway, ViewPosition=view_position)
+    gateway.pacs.index.add_instances(change_scan(scan, ViewPosition=correction))
+    assert_retracted_or_alerted(gateway, scan, obeys_notes)
+    wait_for_further_rechecks(gateway, scan)
+    assert_retracted_or_alerted(gateway, scan, obeys_notes)
+    gateway.pacs.index.add_instances(scan)
+    wait_for_recheck(gateway, scan, lambda state: state["alert"] == "report_rejected")
+
+
+@pytest.mark.parametrize("correction", ["AP", "", "UNKNOWN"])
+def test_view_that_the_pacs_does_not_exclude_keeps_its_report(gateway, correction):
+    gateway.pacs.index.add_instances(change_scan(scan := deliver_scan(gateway), ViewPosition=correction))
+    wait_for_further_rechecks(gateway, scan)
+    assert (list_notes(gateway, scan), "recheck" in find_request(gateway, scan)) == ([], False)
+
+
 def test_study_under_two_patients_is_alerted_without_a_note_until_that_ends(gateway):
     gateway.pacs.index.coerces_documents = False
     scan = deliver_scan(gateway)

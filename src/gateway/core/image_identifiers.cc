@@ -63,6 +63,7 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
   identifiers.set_series_instance_uid(normalize_identifier(text.series_instance_uid));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
+  identifiers.set_view_position(attributes.view_position);
   set_scan_source(text, identifiers);
   identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
   identifiers.set_name_tag(compute_attribute_tag(text.patient_name));

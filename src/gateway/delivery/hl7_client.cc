@@ -1,4 +1,4 @@
-// Sends each result as one ORU^R01. See journal/destinations.md.
+// Sends each result as one ORU^R01. See journal/destinations.md and journal/study-priority.md.
 #include "gateway/delivery/destination_client.h"
 #include "gateway/delivery/mllp_client.h"
 #include "gateway/delivery/pacs_query.h"
@@ -26,6 +26,13 @@ Result<imaging::DicomAttributes> update_attributes(const imaging::DicomAttribute
   return attributes;
 }
 
+SiteFindings select_findings(SiteFindings findings, const Destination& destination) {
+  std::erase_if(findings, [&](const auto& entry) {
+    return destination.model_names && !destination.model_names->contains(entry.first);
+  });
+  return findings;
+}
+
 class Hl7Client final : public DestinationClient {
  public:
   using DestinationClient::DestinationClient;
@@ -43,20 +50,26 @@ class Hl7Client final : public DestinationClient {
 
   Result<bool> send_result(const ConfirmedReport& confirmed) override {
     const RequestRecord& record = confirmed.report.record;
-    const SiteFindings& findings = context_.config.findings;
     TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes image, update_attributes(confirmed.image, confirmed.study));
-    const Result<std::optional<std::vector<StudyRequest>>> start = context_.queue.start_study_delivery(
-        confirmed.report, get_report_reference(record, confirmed.report.delivery_context));
+    const std::string reference = get_report_reference(record, confirmed.report.delivery_context);
+    // No other message of the study starts from here on, so the PACS's images are later than every sent result.
+    const Result<std::optional<StudyState>> start = context_.queue.start_study_delivery(confirmed.report, reference);
     if (!check_queue_status(start.is_ok() ? Status() : start.get_error()) || !*start) {
       return false;
     }
-    WorklistPriority priority = compute_worklist_priority(findings, record);
-    for (const StudyRequest& request : **start) {
-      priority =
-          request.is_started ? std::max(priority, compute_worklist_priority(findings, request.record)) : priority;
+    std::optional<PacsImages> pacs_images;
+    if (!confirmed.report.skips_query && needs_pacs_images(**start, image.study_date)) {
+      TWINFER_ASSIGN_OR_RETURN(pacs_images,
+                               list_study_images(pacs_client_, confirmed.report.study_uid, confirmed.response_timeout));
+      const Result<bool> is_current = context_.queue.start_delivery(confirmed.report, reference);
+      if (!check_queue_status(is_current.is_ok() ? Status() : is_current.get_error()) || !*is_current) {
+        return false;
+      }
     }
-    const std::string message = build_result_message(
-        destination_.hl7_parties, get_model_findings(findings, record.version->manifest.name), record, image, priority);
+    const StudyPriority priority = compute_study_priority(findings_, **start, image.study_date, pacs_images);
+    const std::string message =
+        build_result_message(destination_.hl7_parties, get_model_findings(findings_, record.version->manifest.name),
+                             record, image, priority);
     record_access("send_report", {record.id});
     TWINFER_RETURN_IF_ERROR(receiver_.send_message(message, get_control_id(record.id), confirmed.response_timeout));
     record_access("deliver_report", {record.id});
@@ -64,6 +77,7 @@ class Hl7Client final : public DestinationClient {
   }
 
  private:
+  const SiteFindings findings_ = select_findings(context_.config.findings, destination_);
   MllpClient receiver_{destination_, context_.tls_layers.at(destination_.table_name)};
 };
 

@@ -10,7 +10,6 @@
 #include "gateway/rendering/instance_header.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/character_set.h"
-#include "imaging/dicom/views.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -292,15 +291,6 @@ Result<QueryMatches> find_instances(PacsClient& client, const InstanceUids& uids
   return QueryMatches();
 }
 
-// Whether the PACS has corrected the View Position of `source` to a view outside `views`. The key is optional for an
-// SCP.
-bool has_excluded_view(DcmDataset& instance, const imaging::DicomAttributes& source, const imaging::TermSet& views) {
-  const imaging::DicomAttributes answer = {.view_position = imaging::get_string(instance, DCM_ViewPosition)};
-  return answer.view_position != source.view_position && !views.contains(imaging::kAnyTerm) &&
-         imaging::find_view_problem(answer, views, "", /*allows_absence=*/true).has_value();
-}
-
-// `views` applies only with `source`.
 Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::ImageIdentifiers& image,
                                            const imaging::DicomAttributes* source, const imaging::TermSet& views,
                                            std::chrono::seconds timeout) {
@@ -308,15 +298,16 @@ Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::Image
   TWINFER_ASSIGN_OR_RETURN(
       const QueryMatches instances,
       find_instances(client, {image.study_instance_uid(), image.series_instance_uid(), image.sop_instance_uid()},
-                     source ? QueryKeys{{DCM_ViewPosition, ""}} : QueryKeys(), timeout));
+                     {{DCM_ViewPosition, ""}}, timeout));
   verdict.has_image = !instances.empty();
   if (!verdict.has_image) {
     return verdict;
   }
-  if (source &&
-      std::ranges::any_of(instances, [&](const auto& match) { return has_excluded_view(*match, *source, views); })) {
-    return ImageVerdict{ImageState::kConflicting, "the PACS has the image with a View Position that the model excludes",
-                        true};
+  if (std::ranges::any_of(instances, [&](const auto& match) {
+        return has_excluded_view(image, imaging::get_string(*match, DCM_ViewPosition), views);
+      })) {
+    return ImageVerdict{ImageState::kConflicting,
+                        "the PACS has the image with a View Position that the model excludes"};
   }
   QueryKeys keys = {
       {DCM_StudyInstanceUID, image.study_instance_uid()}, {DCM_PatientID, ""}, {DCM_IssuerOfPatientID, ""}};
@@ -373,8 +364,32 @@ Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chr
   return !instances.empty();
 }
 
-ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, std::chrono::seconds timeout) {
-  return get_verdict(query_image_and_study(client, image, nullptr, {}, timeout));
+Result<PacsImages> list_study_images(PacsClient& client, const std::string& study_uid, std::chrono::seconds timeout) {
+  const QueryKeys series_keys = {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}};
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches series_matches, query_pacs(client, "SERIES", series_keys, timeout));
+  PacsImages images;
+  for (const std::unique_ptr<DcmDataset>& series : series_matches) {
+    if (const std::string modality = imaging::get_string(*series, DCM_Modality);
+        modality == "SR" || modality == "KO" || modality == "PR") {
+      continue;
+    }
+    const std::string series_uid = imaging::get_string(*series, DCM_SeriesInstanceUID);
+    const QueryKeys keys = {{DCM_StudyInstanceUID, study_uid},
+                            {DCM_SeriesInstanceUID, series_uid},
+                            {DCM_SOPInstanceUID, ""},
+                            {DCM_ViewPosition, ""}};
+    TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_pacs(client, "IMAGE", keys, timeout));
+    for (const std::unique_ptr<DcmDataset>& match : matches) {
+      images.emplace(imaging::get_string(*match, DCM_SOPInstanceUID),
+                     PacsImage{series_uid, imaging::get_string(*match, DCM_ViewPosition)});
+    }
+  }
+  return images;
+}
+
+ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, const imaging::TermSet& views,
+                          std::chrono::seconds timeout) {
+  return get_verdict(query_image_and_study(client, image, nullptr, views, timeout));
 }
 
 ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, const imaging::TermSet& views,

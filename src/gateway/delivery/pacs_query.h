@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/delivery/pacs_client.h"
+#include "gateway/reconciliation/study_priority.h"
 #include "imaging/dicom_attributes.h"
 #include "imaging/eligibility.h"
 #include "spool.pb.h"
@@ -29,7 +30,7 @@ inline const char* get_name(ImageState state) {
 struct ImageVerdict {
   ImageState state = ImageState::kFailed;
   std::string cause;       // Empty with kPresent.
-  bool has_image = false;  // The IMAGE query had a match.
+  bool has_image = false;  // The IMAGE query had a match, and none with an excluded view.
   QueryMatches studies;    // With `has_image`: the STUDY query's matches, with the patients' attributes.
 };
 
@@ -42,13 +43,17 @@ Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const Que
 
 Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chrono::seconds timeout);
 
-// Sends an IMAGE query and a STUDY query, because an SCP need not return the patient at the IMAGE level. Unless
-// the answer is in UTF-8, further STUDY queries let the PACS compare the patient's identifiers.
-ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, std::chrono::seconds timeout);
+// The study's instances, except for the series of documents. Sends a SERIES query, and an IMAGE query for each series.
+Result<PacsImages> list_study_images(PacsClient& client, const std::string& study_uid, std::chrono::seconds timeout);
 
-// Also lets the PACS compare the name of a patient without an ID, and asks whether it has corrected the image's View
-// Position to one outside `views`, which is kConflicting without `studies`. With kPresent, the match has the patient's
-// name, birth date and sex and the accession number only where they are confirmed updates of `image`.
+// Sends an IMAGE query and a STUDY query, because an SCP need not return the patient at the IMAGE level. Unless
+// the answer is in UTF-8, further STUDY queries let the PACS compare the patient's identifiers. A View Position that
+// the PACS has corrected to one outside `views` gives kConflicting.
+ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, const imaging::TermSet& views,
+                          std::chrono::seconds timeout);
+
+// Also lets the PACS compare the name of a patient without an ID. With kPresent, the match has the patient's name,
+// birth date and sex and the accession number only where they are confirmed updates of `image`.
 ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, const imaging::TermSet& views,
                           std::chrono::seconds timeout);
 

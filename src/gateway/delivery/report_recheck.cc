@@ -57,8 +57,9 @@ Result<QueryMatches> query_study(PacsClient& client, const std::string& study_ui
   return query_pacs(client, "STUDY", keys, kRecheckResponseTimeout);
 }
 
-Result<ImageVerdict> query_image(PacsClient& client, const wire::ImageIdentifiers& image) {
-  ImageVerdict verdict = verify_image(client, image, kRecheckResponseTimeout);
+Result<ImageVerdict> query_image(PacsClient& client, const wire::ImageIdentifiers& image,
+                                 const imaging::TermSet& views) {
+  ImageVerdict verdict = verify_image(client, image, views, kRecheckResponseTimeout);
   if (verdict.state == ImageState::kFailed) {
     return Error{ErrorCode::kUnavailable, verdict.cause};
   }
@@ -122,7 +123,7 @@ Status store_rejection_note(PacsClient& client, const imaging::DicomAttributes& 
   return client.store_instance(*note, kRecheckResponseTimeout);
 }
 
-// `study` has `instances`, and lacks their image.
+// `study` has `instances`, and lacks their image or has it in a view that the model excludes.
 Result<RecheckState> retract_instances(PacsClient& client, const RecheckedRequest& request, RecheckState state,
                                        DcmDataset& study, std::span<const ResultInstance> instances,
                                        const std::function<Status(const RecheckState&)>& prepare_note) {
@@ -169,7 +170,7 @@ Result<RecheckState> retract_instances(PacsClient& client, const RecheckedReques
 Result<RecheckState> recheck_source_pacs(PacsClient& client, const RecheckedRequest& request,
                                          const std::function<Status(const RecheckState&)>& prepare_note) {
   wire::ImageIdentifiers image = request.stored.origin().identifiers();
-  TWINFER_ASSIGN_OR_RETURN(ImageVerdict verdict, query_image(client, image));
+  TWINFER_ASSIGN_OR_RETURN(ImageVerdict verdict, query_image(client, image, request.views));
   const bool lacks_replacement = request.stored.recheck().may_have_note() && request.stored.superseding_id().empty();
   std::vector<ResultInstance> instances;
   if (!verdict.has_image || verdict.studies.size() > 1) {
@@ -178,7 +179,7 @@ Result<RecheckState> recheck_source_pacs(PacsClient& client, const RecheckedRequ
   // The image may be in another series of the study, or may have arrived with its report since the first query.
   if (!verdict.has_image && (!instances.empty() || lacks_replacement)) {
     image.clear_series_instance_uid();
-    TWINFER_ASSIGN_OR_RETURN(verdict, query_image(client, image));
+    TWINFER_ASSIGN_OR_RETURN(verdict, query_image(client, image, request.views));
   }
   if (!verdict.has_image && !instances.empty()) {
     TWINFER_ASSIGN_OR_RETURN(verdict.studies, query_study(client, image.study_instance_uid()));
@@ -216,10 +217,10 @@ Result<RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& 
   if (state.is_orphaned() && state.alert() == RecheckState::ALERT_NONE && !destinations.empty() &&
       !request.stored.is_copy_alert_acknowledged()) {
     state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
-    state.set_alert_detail(fmt::format(
-        "the PACS no longer has the image under its patient, and its result may have been sent to {}; correct it "
-        "there, and then acknowledge this alert",
-        fmt::join(destinations, ", ")));
+    state.set_alert_detail(
+        fmt::format("the PACS no longer has the image under its patient and in the scored view, and its result may "
+                    "have been sent to {}; correct it there, and then acknowledge this alert",
+                    fmt::join(destinations, ", ")));
   }
   return state;
 }

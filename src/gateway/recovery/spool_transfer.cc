@@ -262,6 +262,7 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
     wire::SpoolState& target_state = transaction.get_mutable_state();
     target_state.set_is_restore_open(target_state.is_restore_open() || state.is_restore_open());
     target_state.set_is_replay_expected(target_state.is_replay_expected() || state.is_replay_expected());
+    target_state.set_restore_time_us(std::max(target_state.restore_time_us(), state.restore_time_us()));
     return Status();
   }));
   TransferSummary summary;

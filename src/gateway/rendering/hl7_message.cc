@@ -98,11 +98,13 @@ std::string format_observation_time(const imaging::DicomAttributes& image) {
   return is_hl7_date(image.study_date) ? image.study_date : "";
 }
 
-// Receivers differ in where they read the priority: OBR-5, OBR-27 or TQ1-9.
+std::string get_priority_code(WorklistPriority priority) { return {"RAS"[size_t(priority)]}; }
+
+// Receivers differ in where they read the priority: OBR-5, OBR-27 or TQ1-9. A TQ1 segment without one means routine.
 std::string format_order_segments(const RequestRecord& record, const imaging::DicomAttributes& image,
-                                  WorklistPriority priority) {
-  const std::string code(1, "RAS"[size_t(priority)]);
-  const char* meaning = std::array{"Routine", "ASAP", "Stat"}.at(size_t(priority));
+                                  StudyPriority priority) {
+  const std::string code = priority.may_be_higher ? "" : get_priority_code(priority.confirmed);
+  const char* meaning = std::array{"Routine", "ASAP", "Stat"}.at(size_t(priority.confirmed));
   const std::string& model_name = record.version->manifest.name;
   const std::string& accession_number = image.accession_number;
   return format_segment(
@@ -118,8 +120,8 @@ std::string format_order_segments(const RequestRecord& record, const imaging::Di
               {22, format_hl7_time(record.end_time)},
               {24, "RAD"},
               {25, "P"},
-              {27, "^^^^^" + code}}) +
-         format_segment("TQ1", {{1, "1"}, {9, join_components({code, meaning, "HL70485"})}});
+              {27, join_components({"", "", "", "", "", code})}}) +
+         (code.empty() ? "" : format_segment("TQ1", {{1, "1"}, {9, join_components({code, meaning, "HL70485"})}}));
 }
 
 class ObservationWriter {
@@ -172,7 +174,7 @@ void write_score_observations(const ModelFindings& findings, const RequestRecord
 }
 
 std::string format_observation_segments(const ModelFindings& findings, const RequestRecord& record,
-                                        const imaging::DicomAttributes& image) {
+                                        const imaging::DicomAttributes& image, StudyPriority priority) {
   ObservationWriter writer;
   writer.add_text({"113014", "DICOM Study", "DCM"}, image.study_instance_uid);
   writer.add_text({"121112", "Source of Measurement", "DCM"}, image.sop_instance_uid);
@@ -182,6 +184,10 @@ std::string format_observation_segments(const ModelFindings& findings, const Req
   predecessor_ids.insert(record.sent_predecessor_ids.begin(), record.sent_predecessor_ids.end());
   for (const RequestId& id : predecessor_ids) {
     writer.add_text({"supersedes", "Superseded Request ID", kPrivateCodingScheme}, id.to_hex());
+  }
+  if (priority.may_be_higher) {
+    writer.add_text({"min-priority", "Minimum Priority of the Study", kPrivateCodingScheme},
+                    get_priority_code(priority.confirmed));
   }
   const std::vector<std::string> comment_code = {"121106", "Comment", "DCM"};
   if (const std::string failure = describe_missing_scores(record); !failure.empty()) {
@@ -200,7 +206,7 @@ std::string format_observation_segments(const ModelFindings& findings, const Req
 std::string get_control_id(RequestId id) { return id.to_hex().substr(0, kControlIdLength); }
 
 std::string build_result_message(const Hl7Parties& parties, const ModelFindings& findings, const RequestRecord& record,
-                                 const imaging::DicomAttributes& image, WorklistPriority study_priority) {
+                                 const imaging::DicomAttributes& image, StudyPriority study_priority) {
   const imaging::DicomAttributes text = convert_attributes_to_utf8(image);
   return format_segment("MSH", {{2, "^~\\&"},
                                 {3, escape_hl7_text(parties.sending_application)},
@@ -214,7 +220,7 @@ std::string build_result_message(const Hl7Parties& parties, const ModelFindings&
                                 {12, "2.5.1"},
                                 {18, "UNICODE UTF-8"}}) +
          format_patient_segment(text) + format_order_segments(record, text, study_priority) +
-         format_observation_segments(findings, record, text);
+         format_observation_segments(findings, record, text, study_priority);
 }
 
 Result<Acknowledgement> parse_acknowledgement(std::string_view message) {

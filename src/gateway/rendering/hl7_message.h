@@ -1,7 +1,7 @@
 // The HL7 2.5.1 message of a result, and its acknowledgement. docs/hl7.md lists the fields.
 #pragma once
 
-#include "gateway/core/site_findings.h"
+#include "gateway/reconciliation/study_priority.h"
 #include "imaging/dicom_attributes.h"
 
 namespace twinfer::gateway {
@@ -19,7 +19,7 @@ std::string get_control_id(RequestId id);
 
 // An ORU^R01 in UTF-8 for an ended request. The text of `image` is in its own character set.
 std::string build_result_message(const Hl7Parties& parties, const ModelFindings& findings, const RequestRecord& record,
-                                 const imaging::DicomAttributes& image, WorklistPriority study_priority);
+                                 const imaging::DicomAttributes& image, StudyPriority study_priority);
 
 // Has no text of the receiver, since that could name the patient.
 struct Acknowledgement {

@@ -23,7 +23,8 @@ OFCondition write_rejected_instances(const std::string& study_uid, std::span<con
   check_condition(tree.getCurrentContentItem().setConceptName(CODE_DCM_RejectedForPatientSafetyReasons));
   check_condition(tree.getCurrentContentItem().setTemplateIdentification("2010", "DCMR"));
   check_condition(tree.addChildContentItem(DSRTypes::RT_contains, DSRTypes::VT_Text, CODE_DCM_KeyObjectDescription));
-  check_condition(tree.getCurrentContentItem().setStringValue("The scored image is no longer in this study"));
+  check_condition(
+      tree.getCurrentContentItem().setStringValue("This study no longer has the scored image in that view"));
   for (const auto& [class_uid, series_uid, instance_uid] : instances) {
     check_condition(evidence.addItem(study_uid, series_uid, class_uid, instance_uid, /*check=*/OFFalse));
     const bool is_image = class_uid == UID_SecondaryCaptureImageStorage;

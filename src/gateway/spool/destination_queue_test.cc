@@ -77,12 +77,13 @@ TEST_F(DestinationQueueTest, MessageWaitsWhileAnotherOfItsStudyIsBeingSent) {
   add_image("other study");
   const LeasedReport other = claim_message().value();
 
-  EXPECT_FALSE(queue.start_study_delivery(first, "first")->value().at(0).is_started);
+  EXPECT_FALSE(queue.start_study_delivery(first, "first")->value().other_requests.at(0).is_started);
   EXPECT_FALSE(*queue.start_study_delivery(second, "second"));
-  EXPECT_TRUE(queue.start_study_delivery(other, "other")->value().empty());
+  EXPECT_TRUE(queue.start_study_delivery(other, "other")->value().other_requests.empty());
   ASSERT_TRUE(queue.mark_delivered(first).is_ok());
   advance_clock(std::chrono::seconds(1));
-  const std::vector<StudyRequest> study = queue.start_study_delivery(claim_message().value(), "second")->value();
+  const std::vector<StudyRequest> study =
+      queue.start_study_delivery(claim_message().value(), "second")->value().other_requests;
   ASSERT_EQ(study.size(), 1);
   EXPECT_EQ(study[0].record.id, first_id);
   EXPECT_TRUE(study[0].is_started);
@@ -107,13 +108,14 @@ class Hl7CorrectionTest : public DestinationQueueTest {
     end_pending_requests();
     return id;
   }
-  // Returns the other requests that count for the study's priority.
+  // Returns the other requests that count for the study's priority, if the PACS confirms their images.
   std::vector<RequestId> deliver_message(const LeasedReport& message) {
-    const std::vector<StudyRequest> requests = spool_->get_reports().start_study_delivery(message, "message")->value();
+    const std::vector<StudyRequest> requests =
+        spool_->get_reports().start_study_delivery(message, "message")->value().other_requests;
     EXPECT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
     std::vector<RequestId> ids;
     for (const StudyRequest& request : requests) {
-      ids.insert(ids.end(), request.is_started ? 1 : 0, request.record.id);
+      ids.insert(ids.end(), request.is_started && !request.is_outdated ? 1 : 0, request.record.id);
     }
     return ids;
   }
@@ -163,8 +165,7 @@ TEST_F(Hl7CorrectionTest, MessageSupersedesTheLastDeliveredOneAfterUndeliveredCo
   add_version("1", 4);
   const RequestId undelivered_id = add_version("1", 5);
   add_version("1", 6);
-  const std::string message =
-      build_result_message({}, {}, claim_message().value().record, {}, WorklistPriority::kRoutine);
+  const std::string message = build_result_message({}, {}, claim_message().value().record, {}, {});
   EXPECT_THAT(message, ::testing::HasSubstr(delivered_id.to_hex()));
   EXPECT_THAT(message, ::testing::HasSubstr(undelivered_id.to_hex()));
   EXPECT_THAT(message, ::testing::Not(::testing::HasSubstr(earlier_id.to_hex())));
@@ -244,14 +245,6 @@ TEST_F(Hl7CorrectionTest, PriorityOmitsAnImageWithARefusedCorrectionUntilItsRese
   ASSERT_TRUE(refuse_request(create_version("1", 2), {"1", "1"}).is_ok());
   EXPECT_FALSE(counts_for_priority(id));
   EXPECT_EQ(add_version("1", 1), id);
-  EXPECT_TRUE(counts_for_priority(id));
-}
-
-TEST_F(Hl7CorrectionTest, PriorityOmitsAnOrphanedRequest) {
-  const RequestId id = deliver_version("1", 1);
-  store_recheck(id, true);
-  EXPECT_FALSE(counts_for_priority(id));
-  store_recheck(id, false);
   EXPECT_TRUE(counts_for_priority(id));
 }
 

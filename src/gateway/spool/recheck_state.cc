@@ -48,6 +48,9 @@ std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, 
       wire::SpooledRequest stored = copy_without_result(transaction, row);
       if (needs_recheck(stored)) {
         requests.push_back({*id, std::move(stored), may_lack_transmissions(transaction, row)});
+        if (const auto version = transaction.read_version(row.stored->version_id())) {
+          requests.back().views = version->manifest.eligibility.views;
+        }
       }
     }
   }

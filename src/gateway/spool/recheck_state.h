@@ -9,8 +9,9 @@ namespace twinfer::gateway {
 
 struct RecheckedRequest {
   RequestId id;
-  wire::SpooledRequest stored;  // Without its logits.
-  bool is_restored = false;     // A restore may have lost the record of a transmission.
+  wire::SpooledRequest stored;                   // Without its logits.
+  bool is_restored = false;                      // A restore may have lost the record of a transmission.
+  imaging::TermSet views = {imaging::kAnyTerm};  // Those that its model scores, unless its version is damaged.
 };
 
 // Each count stops at kMaxCount.

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
-#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/study_state.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -147,37 +147,6 @@ void record_start(const LeasedReport& report, std::string_view reference, Reques
   delivery.set_is_report_stored(report.is_report_stored);
 }
 
-// An administrator's release overrides the PACS's answer to the query.
-bool is_result_current(const wire::SpooledRequest& stored) {
-  return stored.superseding_id().empty() && !stored.is_withdrawn() && !stored.is_image_outdated() &&
-         (!stored.recheck().is_orphaned() || stored.skips_query());
-}
-
-// Absent if `destination` is being sent the report of another request of the study.
-std::optional<std::vector<StudyRequest>> list_study_requests(Transaction& transaction, const RequestRow& own_row,
-                                                             const std::string& destination) {
-  const wire::ImageIdentifiers& image = own_row.get_image();
-  std::vector<std::string> ids =
-      list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid());
-  std::erase(ids, own_row.id);
-  std::vector<StudyRequest> requests;
-  for (const RequestRow& row : load_rows(transaction, ids)) {
-    const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, destination) : nullptr;
-    if (delivery == nullptr) {
-      continue;
-    }
-    if (is_being_sent(transaction, row, destination)) {
-      return std::nullopt;
-    }
-    if (Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
-        record.is_ok() && is_result_current(*row.stored) && !has_other_patient(image, row.get_image())) {
-      requests.push_back(
-          {*std::move(record), delivery->start_token() != 0 || may_lack_transmissions(transaction, row)});
-    }
-  }
-  return requests;
-}
-
 }  // namespace
 
 Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter& filter, Duration timeout,
@@ -257,13 +226,13 @@ Result<bool> ReportQueue::start_delivery(const LeasedReport& report, std::string
   });
 }
 
-Result<std::optional<std::vector<StudyRequest>>> ReportQueue::start_study_delivery(const LeasedReport& report,
-                                                                                   std::string_view reference) {
-  std::optional<std::vector<StudyRequest>> requests;
+Result<std::optional<StudyState>> ReportQueue::start_study_delivery(const LeasedReport& report,
+                                                                    std::string_view reference) {
+  std::optional<StudyState> study;
   const auto start_transmission = [&](Transaction& transaction, RequestRow& row, wire::Delivery& delivery,
                                       ReportColumns& columns) {
-    requests = list_study_requests(transaction, row, report.destination);
-    if (requests) {
+    study = load_study_state(transaction, row, report.record, report.destination);
+    if (study) {
       record_start(report, reference, row, delivery);
     } else {
       columns.lease_token = 0;
@@ -272,7 +241,7 @@ Result<std::optional<std::vector<StudyRequest>>> ReportQueue::start_study_delive
   };
   TWINFER_ASSIGN_OR_RETURN(const bool is_valid,
                            change_leased_report(report, start_transmission, {report.destination + report.study_uid}));
-  return is_valid ? std::move(requests) : std::nullopt;
+  return is_valid ? std::move(study) : std::nullopt;
 }
 
 Status ReportQueue::mark_delivered(const LeasedReport& report) {

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <stop_token>
 
+#include "gateway/reconciliation/study_priority.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/spool_database.h"
 
@@ -56,12 +57,6 @@ struct Backlog {
   size_t overdue_count = 0;
 };
 
-// Another request of the same study and patient whose result is not known to be outdated.
-struct StudyRequest {
-  RequestRecord record;
-  bool is_started = false;  // Its transmission to the same destination has started, or may have before a restore.
-};
-
 // Thread-safe. Every method blocks on the database.
 class ReportQueue {
  public:
@@ -82,8 +77,7 @@ class ReportQueue {
   Result<bool> start_delivery(const LeasedReport& report, std::string_view reference);
   // The same for a message that depends on the rest of its study, and so must not overtake another. Absent in place of
   // false, and also if the destination is being sent another report of the study. This one is then due again soon.
-  Result<std::optional<std::vector<StudyRequest>>> start_study_delivery(const LeasedReport& report,
-                                                                        std::string_view reference);
+  Result<std::optional<StudyState>> start_study_delivery(const LeasedReport& report, std::string_view reference);
 
   // Each of these ends the lease, and does nothing if it has already ended.
   // The last report of a request erases the delivery context, and the last one with an overlay the preview.

@@ -75,6 +75,7 @@ void rebuild_state(Transaction& transaction, const Watermark& watermark) {
   state.set_spool_id(watermark.spool_id != 0 ? watermark.spool_id : get_system_random().generate_uint64());
   state.set_storage_identity(connection.read_storage_identity("spool"));
   state.set_database_time_us(connection.read_unix_time().count());
+  state.set_restore_time_us(state.database_time_us());  // The damaged state may have had one.
   state.set_clock_us(std::max(query_integer(transaction, "max(retention_start_us)", "requests"),
                               query_integer(transaction, "max(due_us)", "reports WHERE refusal_count = 0")));
   state.set_event_count(
@@ -98,6 +99,7 @@ void mark_restored(Transaction& transaction, std::string_view evidence) {
   state.set_holds_format1_reports(true);
   state.set_clock_us(get_retention_start_us(transaction) + 1);  // Orders the restore among the deliveries.
   state.set_restore_clock_us(state.clock_us());
+  state.set_restore_time_us(std::max(state.restore_time_us(), state.database_time_us()));
   state.set_timeline_id(get_system_random().generate_uint64());
   size_t held_count = 0;
   visit_reports(transaction, fmt::format("coalesce(hold_cause, 0) < {}", int(HoldCause::kRestoredSpool)),
