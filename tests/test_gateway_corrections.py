@@ -277,10 +277,19 @@ def test_revert_of_a_correction_with_new_uids_stops_its_report(gateway, keyword,
     assert list_patients(gateway, first) == ["VERSIONED"] * 2
 
 
-def erase_and_list_named_ids(gateway, patient_id):
-    """Returns the other requests that the erasure asks the administrator to examine."""
+def erase_named_request(gateway, request_id):
+    """The request must have outlasted the erasure that has named it."""
+    path = f"/v1/requests/{request_id}"
+    assert gateway.send_request(path).status == 200
+    assert [request["request_id"] for request in run_command(gateway, "erase", request_id=request_id)] == [request_id]
+    assert (gateway.send_request(path).status, run_command(gateway, "find", request_id=request_id)) == (404, [])
+
+
+def erase_patient_and_named_request(gateway, patient_id, request_id):
+    """Follows the erasure's advice for another patient's request, which it must name."""
     response = gateway.send_request("/v1/requests/erase", json.dumps({"patient_id": patient_id})).json
-    return {*response["other_patient_request_ids"], *response["orphaned_request_ids"]}
+    assert request_id in {*response["other_patient_request_ids"], *response["orphaned_request_ids"]}
+    erase_named_request(gateway, request_id)
 
 
 def find_request_id(gateway, scan):
@@ -298,7 +307,7 @@ def test_erasure_names_the_last_version_of_an_image_that_was_corrected_with_a_ne
         send_scan(gateway, correction)
         gateway.pacs.index.replace_instance(first, correction)
     (dropped_id,) = drop_deferred_reports(gateway)
-    assert dropped_id in erase_and_list_named_ids(gateway, "HOLDER")
+    erase_patient_and_named_request(gateway, "HOLDER", dropped_id)
 
 
 def drop_deferred_report(gateway, scan):
@@ -399,7 +408,7 @@ def test_erasure_names_the_delivered_original_of_a_recompressed_copy_with_a_new_
     gateway.pacs.index.replace_instance(wrong, right)
     gateway.store_scans([right])
     list_patients(gateway, right)
-    assert wrong_id in erase_and_list_named_ids(gateway, "LATER")
+    erase_patient_and_named_request(gateway, "LATER", wrong_id)
 
 
 def test_erasure_names_the_dropped_and_the_delivered_request_of_equal_pixels_with_other_uids(gateway):
@@ -411,7 +420,9 @@ def test_erasure_names_the_dropped_and_the_delivered_request_of_equal_pixels_wit
         gateway.pacs.index.replace_instance(*scans[1:])
     (dropped_id,) = drop_deferred_reports(gateway)
     warnings = gateway.run_requests_command("erase", "--patient-id", "OWN").stderr
-    assert all(f"--request-id {item}" in warnings for item in (dropped_id, find_request_id(gateway, scans[0])))
+    for request_id in (dropped_id, find_request_id(gateway, scans[0])):
+        assert f"--request-id {request_id}" in warnings
+        erase_named_request(gateway, request_id)
 
 
 @pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, {"ViewPosition": "LL"}, {"PixelData": b"00"}])
@@ -477,7 +488,7 @@ def test_erasure_names_the_original_of_a_refused_correction_with_other_pixels(ga
         send_scan(gateway, correction)
         gateway.pacs.index.replace_instance(scan, correction)
     drop_deferred_reports(gateway, 0 if is_delivered else 1)
-    assert find_request_id(gateway, scan) in erase_and_list_named_ids(gateway, "RECOMPRESSED")
+    erase_patient_and_named_request(gateway, "RECOMPRESSED", find_request_id(gateway, scan))
     run_command(gateway, "erase", study_instance_uid=scan.StudyInstanceUID)
 
 

@@ -7,10 +7,10 @@ from conftest import wait_until
 from hl7_receiver import Hl7Receiver, list_observations, validate_message
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
-from spool_operations import SKIPPED, end_restore, run_spool_command, send_scan, set_database_url
+from spool_operations import SKIPPED, end_restore, refuse_all_reports, run_spool_command, send_scan, set_database_url
 from test_gateway_corrections import create_note, run_command, send_note
 from test_gateway_resends import change_scan
-from test_hl7 import list_settings, model
+from test_hl7 import list_settings, model, wait_for_status
 from test_spool_disk import stop_gateway
 from test_spool_restore import back_up_spool, restore_spool
 
@@ -34,7 +34,10 @@ class Site:
 
     def read_priority(self, scan):
         """Returns the priority of the image's last request, with >= before a minimum, once it is delivered."""
-        wait_until(lambda: self.find_request(scan)["report"]["status"] == "delivered", 120)
+        wait_until(
+            lambda: {state["status"] for state in self.find_request(scan)["destinations"].values()} == {"delivered"},
+            120,
+        )
         validate_message(message := self.receiver.find_messages(scan)[-1])
         segments = {str(segment[0]): str(segment).split("|") + [""] * 27 for segment in message}
         if minimum := list_observations(message).get("min-priority"):
@@ -49,6 +52,17 @@ class Site:
 
     def send_retake(self, **attributes):
         return self.send_image(self.create_image("negative", **attributes))
+
+    def send_first_image(self):
+        """Returns a positive one, once the recheck after its delivery has found it. The next is due in 10 minutes."""
+
+        def count_study_queries():  # The report, the message and the recheck each end with one.
+            queries = [query for query in self.index.queries[:] if query.StudyInstanceUID == self.study_uid]
+            return sum("PatientName" in query and "AccessionNumber" in query for query in queries)
+
+        assert self.send_image(scan := self.create_image("positive")) == "S"
+        wait_until(lambda: count_study_queries() >= 3, 120)
+        return scan
 
     def lose_result(self, scan):
         """Restores a backup that precedes the STAT message of `scan`."""
@@ -102,9 +116,7 @@ def private_site(run_twinfer, start_cluster, tmp_path, model):
     ids=str,
 )
 def test_priority_follows_a_change_that_only_the_pacs_has(site, change, expected_priority):
-    assert site.send_image(positive := site.create_image("positive")) == "S"
-    # Waits for the recheck after the delivery. The next one is due in 10 minutes.
-    wait_until(lambda: sum(query.get("SOPInstanceUID") == positive.SOPInstanceUID for query in site.index.queries) > 2)
+    positive = site.send_first_image()
     site.index.replace_instance(positive, change_scan(positive, **change))
     assert site.send_retake() == expected_priority
 
@@ -112,13 +124,15 @@ def test_priority_follows_a_change_that_only_the_pacs_has(site, change, expected
 def test_result_counts_again_as_soon_as_the_pacs_confirms_it(site):
     def change_patient_during_store(instance):
         if instance.Modality == "OT":
-            wait_until(lambda: site.receiver.find_messages(positive), 120)
             site.index.move_study(site.study_uid, PatientID="MISTAKE")
         return SUCCESS
 
-    positive = site.create_image("positive")
+    refuse_all_reports(site.gateway)
+    site.gateway.store_scans([positive := site.create_image("positive")])
+    wait_for_status(site.gateway, positive, "hl7", "delivered")
     site.gateway.pacs.select_status = change_patient_during_store
-    assert site.send_image(positive) == "S"
+    site.gateway.send_request("/v1/reports/retry", method="POST")
+    assert site.read_priority(positive) == "S"
     site.gateway.pacs.select_status = lambda _: SUCCESS
     wait_until(lambda: site.find_request(positive).get("recheck", {}).get("is_orphaned"), 120)
     site.index.move_study(site.study_uid, PatientID=positive.PatientID)
@@ -158,9 +172,8 @@ def test_release_without_the_query_confirms_no_other_result_but_its_own(site):
         wait_until(lambda: site.gateway.send_request(path, method="POST").status == 200, 120)
         return site.read_priority(scan)
 
-    assert site.send_image(positive := site.create_image("positive")) == "S"
-    site.index.remove_instances(positive)
-    assert release_image(site.create_image("negative")) in (">=R", "R")  # R after a recheck's rejection note.
+    site.index.remove_instances(site.send_first_image())
+    assert release_image(site.create_image("negative")) == ">=R"
     assert release_image(site.create_image("positive")) == "S"
     assert site.send_retake() == "S"
 

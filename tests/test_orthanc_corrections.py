@@ -106,6 +106,15 @@ def test_report_after_a_correction_is_only_stored_beside_its_image(
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Orthanc confirms both images, and links neither")
+def test_original_beside_its_corrected_copy_gets_no_report(site):
+    scan = create_scan(PatientID="FORMER-KEPT")
+    site.correct_image("new_uids_kept_source", scan, site.archive_instance(scan), "RIGHT-KEPT")
+    site.send_to_gateway(scan)
+    site.wait_for_attempt(scan)
+    assert site.list_modalities(scan.PatientID) == IMAGE
+
+
 @pytest.mark.parametrize(
     ("kind", "former_modalities", "right_modalities"),
     [

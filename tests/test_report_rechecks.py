@@ -19,7 +19,7 @@ from pydicom import uid
 from small_models import compile_linear_model
 from spool_operations import list_hold_causes, store_scan
 from test_former_requests import DATA_DIRECTORY, MISFILED_SCANS
-from test_gateway_corrections import reject_associations
+from test_gateway_corrections import erase_named_request, reject_associations
 from test_gateway_page import read_texts
 from test_gateway_resends import INELIGIBLE, change_scan
 from test_pacs_overlays import assert_conformance
@@ -396,6 +396,9 @@ def test_erasure_names_the_delivered_original_of_a_secondary_capture(gateway):
     result = gateway.run_requests_command("erase", "--patient-id", "CAPTURED", "--json")
     assert (json.loads(result.stdout)["orphaned_request_ids"], request_id in result.stderr) == ([request_id], True)
     assert [find_request(gateway, kept_scan)["status"] for kept_scan in (scan, unrelated_scan)] == ["succeeded"] * 2
+    erase_named_request(gateway, request_id)
+    assert not send_command(gateway, "find", patient_id=scan.PatientID)["requests"]
+    assert find_request(gateway, unrelated_scan)["status"] == "succeeded"
 
 
 def test_erasure_rechecks_its_requests_or_says_that_it_could_not(start_gateway):

@@ -28,6 +28,7 @@ from spool_operations import (
     set_database_url,
     store_scan,
 )
+from test_gateway_corrections import create_note
 from test_gateway_resends import change_scan, take_snapshot
 from test_spool_disk import (
     gateway,
@@ -38,6 +39,10 @@ from test_spool_disk import (
 )
 
 __all__ = ["gateway"]
+
+
+class OutdatedReportError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
 
 
 def back_up_spool(gateway):
@@ -161,6 +166,42 @@ def test_replayed_history_sends_no_report_that_its_correction_withdrew(gateway, 
         assert deliver_reports(gateway) == []
     end_restore(gateway)
     assert deliver_reports(gateway) == []
+
+
+SAME_ANSWER = pytest.mark.xfail(strict=True, raises=OutdatedReportError, reason="C-FIND shows no note and no pixels")
+
+
+@pytest.mark.parametrize(
+    ("kind", "includes_tombstones"),
+    [
+        ("ignored_note", False),
+        ("pixels", False),
+        ("obeyed_note", True),
+        pytest.param("ignored_note", True, marks=SAME_ANSWER),
+        pytest.param("pixels", True, marks=SAME_ANSWER),
+    ],
+)
+def test_undeclared_snapshot_sends_no_report_that_a_later_correction_stopped(gateway, kind, includes_tombstones):
+    gateway.store_scans([scan := create_scan(PatientID="SAME")])
+    (request,) = list_requests(gateway)
+    gateway.cluster.kill_node("gateway0")
+    gateway.cluster.database_url = None
+    restore_snapshot, tombstones = take_snapshot(gateway), gateway.tombstone_file.read_bytes()
+    gateway.cluster.restart_node("gateway0")
+    if kind == "pixels":
+        gateway.store_scans([change_scan(scan, PixelData=create_scan(9).PixelData)])
+    else:
+        gateway.pacs.index.obeys_rejection_notes = kind == "obeyed_note"
+        gateway.pacs.index.add_instances(note := create_note(scan, "113037", [scan.SOPInstanceUID]))
+        store_scan(gateway, note)
+    gateway.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    if includes_tombstones:
+        gateway.tombstone_file.write_bytes(tombstones)
+    gateway.cluster.restart_node("gateway0")
+    assert [item["request_id"] for item in list_requests(gateway)] == [request["request_id"]]
+    if deliver_reports(gateway, deferred_count=int(kind == "obeyed_note")):
+        raise OutdatedReportError
 
 
 @pytest.mark.parametrize("correction", [{"PatientID": "RIGHT"}, {"ViewPosition": "LL"}], ids=["patient", "view"])

@@ -1,0 +1,50 @@
+# A study's priority from the PACS
+
+## Problem
+
+A tester (a model) left two wrong answers open. Both had the cause that had also ended the [summaries](destinations.md#summaries): a message states something about a whole
+study, and took that study from the spool.
+
+| History | Effect |
+|---|---|
+| A delivered image's view is corrected only in the PACS, or a note rejects it in a list that is too long to store | The report stayed, and a negative retake's message was STAT |
+| A restored backup lacks a STAT result, and another image of the study follows | Its message lowered the study to routine |
+
+Writing the tests found two more. An image that had left the study counted until its next recheck, up to a day. And an image that had returned did not count until its next recheck,
+so a retake lowered a true STAT.
+
+## Decision
+
+**A result counts only while the PACS confirms its image, and a message states a priority only if no unknown result could be higher.**
+
+The sender takes the study's lock, lists the study in the PACS, and computes two values: the highest confirmed priority, and a bound for the results that it cannot know or confirm.
+If the bound is higher, OBR-5 and OBR-27 are empty, TQ1 is absent, and an OBX has the minimum. The listing follows the lock, since a result that was sent between the two would be missing
+from it. Which queries are sent depends on no result. A study's first image needs none, nor does another model of that image with the same views.
+
+The recheck now asks for View Position, and treats an excluded view as an absent image. That needs the image's own term, since a hospital can approve an unknown one. The
+statistics' field would not do: it has `other` for both `FRONTAL` and `SWIMMERS`.
+
+## How to learn of a lost result
+
+| Option | Verdict |
+|---|---|
+| The gateway's own reports in the PACS | A message can leave before its report, and a model may have no report there |
+| The access log | It names no study, and is optional |
+| A tombstone per message | Exact, but a synced write per message to a file that never shrinks. One for urgent messages only would make the file depend on results |
+| Never state routine | ASAP would still lower STAT, and no correction could lower a study |
+| State the bound | A false STAT is a wrong answer too |
+| Wait until every image has been sent again | An ASAP finding would wait for a lateral image that nobody forwards |
+| No priority below the highest, for a day after a restore | No query, but a copied spool also counts as restored, and each ASAP of that day would be lost |
+| **The PACS's images, each of which needs a result or an ineligibility from after the restore** | Chosen. It applies only to studies whose date starts before the restore. A restored request proves nothing, since the lost part may have corrected it |
+
+## Costs and limits
+
+- A later image of a study takes one SERIES query, one IMAGE query per series, and one more transaction.
+- A receiver must keep its priority if the fields are empty. HL7 defaults an empty TQ1-9 to routine (recalled, not checked), which is why the segment is absent.
+- After a note with a long list, a PACS that ignores notes gives no evidence either way, so the message has only the minimum.
+- An expired or erased result no longer counts. A snapshot that nothing recognises as a restore can still lower a priority.
+
+## Tests
+
+On the former build, 12 of the 14 cases of `tests/test_hl7_priority.py` fail, and the other two are its controls. `PriorityOmitsAnOrphanedRequest` asserted the stale mark. Its
+replacements change the image in the PACS, and expect the priority to follow without a recheck, in both directions.
