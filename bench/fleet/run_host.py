@@ -1,6 +1,7 @@
 """Runs the nodes that tools/create_fleet.py assigned to one host, until all have exited.
 
-It appends each node's log to NAME.log, and its metrics and the host's CPU times to NAME.samples, for summarize_run.py.
+It appends each node's log to NAME.log, and its metrics and the host's CPU times to NAME.samples, for summarize_run.py
+and tabulate_phases.py.
 Example: scripts/bench fleet/run_host.py --fleet fleet --host a0 --output-directory outputs
 """
 
@@ -30,6 +31,11 @@ METRIC_NAMES = (
     "peer_sent_bytes_total",
     "link_round_trip_seconds",
     "link_retransmitted_segments_total",
+    "link_pacing_bytes_per_second",
+    "generation_seconds_total",
+    "ledger_commit_seconds_sum",
+    "ledger_commit_seconds_count",
+    "placed_model_count",
 )
 
 
@@ -40,15 +46,23 @@ def start_node(options: argparse.Namespace, node: Json) -> subprocess.Popen[byte
 
 
 def read_host_times() -> dict[str, float]:
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, idle, iowait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     tick_rate = os.sysconf("SC_CLK_TCK")
-    return {"host_cpu_s": (user + nice + system + irq + softirq) / tick_rate, "host_steal_s": steal / tick_rate}
+    busy = user + nice + system + irq + softirq
+    ticks = {"host_cpu_s": busy, "host_steal_s": steal, "host_idle_s": idle, "host_disk_wait_s": iowait}
+    return {name: count / tick_rate for name, count in ticks.items()}
 
 
-def append_sample(options: argparse.Namespace, node: Json) -> None:
+def read_run_queue_delay_s(process_id: int) -> float:
+    """The time for which the process's threads were runnable and had no core."""
+    paths = Path(f"/proc/{process_id}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[1]) for path in paths) / 1e9
+
+
+def append_sample(options: argparse.Namespace, node: Json, process_id: int) -> None:
     metrics = read_metrics(f"http://127.0.0.1:{node['metrics_port']}/metrics")
     sample = {name: round(metrics[name], 3) for name in METRIC_NAMES if name in metrics}
-    sample |= read_host_times() | {"time_s": round(time.time(), 1)}
+    sample |= read_host_times() | {"run_queue_s": read_run_queue_delay_s(process_id), "time_s": round(time.time(), 1)}
     append_line(options.output_directory / f"{node['name']}.samples", sample)
 
 
@@ -64,9 +78,9 @@ def main() -> None:
     processes = [start_node(options, node) for node in nodes]
     while any(process.poll() is None for process in processes):
         time.sleep(SAMPLE_INTERVAL_S)
-        for node in nodes:
+        for node, process in zip(nodes, processes, strict=True):
             with contextlib.suppress(OSError):  # The node is starting, paused or stopped.
-                append_sample(options, node)
+                append_sample(options, node, process.pid)
 
 
 if __name__ == "__main__":

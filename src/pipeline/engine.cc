@@ -126,6 +126,12 @@ class Engine::State {
     }
   }
 
+  static void update_phase_clock(ScheduledFlow& scan, TimePoint now) {
+    if (scan.phase_clock) {
+      scan.phase_clock->update_state(now, scan.progress.peek_task() != nullptr, scan.progress.peek_send() != nullptr);
+    }
+  }
+
   // Stops all work. May destroy `flow`.
   void fail_flow(ScheduledFlow& flow, const Error& error) {
     failure_ = add_context(error, format_flow_id(flow.id));
@@ -171,6 +177,11 @@ class Engine::State {
       return;
     }
     destroy_on_worker(std::move(flow.evaluation));
+    update_phase_clock(flow, loop_.get_time());
+    if (phase_hook_) {
+      phase_hook_(id, flow.phase_clock->get_phases());
+    }
+    flow.phase_clock.reset();
     if (--batch.incomplete_scan_count == 0) {
       loop_.post(lifetime_.bind_callback(
           [on_complete = std::move(batch.on_complete), shares = std::move(batch.output_shares)]() mutable {
@@ -200,6 +211,7 @@ class Engine::State {
   }
 
   void complete_tasks(std::vector<TaskResult> results) {
+    const TimePoint now = loop_.get_time();
     for (TaskResult& result : results) {
       ScheduledFlow& flow = *result.flow;
       const TileNode& node = *result.node;
@@ -211,6 +223,9 @@ class Engine::State {
       if (flow.job) {
         ++counters_.job_task_count;
         counters_.job_busy_time += result.end_time - result.begin_time;
+      }
+      if (flow.phase_clock) {
+        flow.phase_clock->record_result(result.begin_time, result.end_time, now);
       }
       ++counters_.task_count;
       counters_.busy_time += result.end_time - result.begin_time;
@@ -309,6 +324,9 @@ class Engine::State {
       return false;
     }
     ScheduledFlow& flow = *selection->flow;
+    if (flow.phase_clock) {
+      flow.phase_clock->record_submission();
+    }
     // A queued task cannot be promoted, so one that is not urgent yet also gets its flow's priority, and a weight mask
     // without a batch goes first. Otherwise a busy executor would still hold the task when a scan needs it.
     runner_.submit_task(
@@ -339,14 +357,25 @@ class Engine::State {
     return selection.has_value();
   }
 
+  void update_phase_clocks() {
+    const TimePoint now = loop_.get_time();
+    for (auto& [id, batch] : batches_) {
+      for (ScheduledFlow& scan : batch.scans) {
+        update_phase_clock(scan, now);
+      }
+    }
+  }
+
   // Sends come first, because one may complete a batch and so make the next batch's tasks eligible.
   void dispatch_work() {
+    update_phase_clocks();
     while (failure_.is_ok() && link_.can_send_frame(TrafficClass::kForeground) && send_foreground_frame()) {
     }
     while (failure_.is_ok() && link_.can_send_frame(TrafficClass::kBackground) && send_background_frame()) {
     }
     while (failure_.is_ok() && (submit_next_task() || submit_next_job_task())) {
     }
+    update_phase_clocks();
   }
 
   Status route_frame(const FrameHeader& header, Buffer payload) {
@@ -401,6 +430,7 @@ class Engine::State {
   WakeupTimer pacing_timer_;
   Counters counters_;
   Callback<void(const TraceEvent&)> trace_hook_;
+  Callback<void(const ScanId&, const ScanPhases&)> phase_hook_;
   Callback<void(const Error&)> failure_hook_;
   Status failure_;
   TaskRunner runner_;
@@ -502,6 +532,7 @@ Status Engine::start_batch(BatchId id, uint64_t priority, std::vector<ScanInput>
     scan.evaluation =
         std::make_shared<protocol::ScanEvaluation>(mask.model->model, mask.flow.weights, std::move(scans[index].bundle),
                                                    std::move(scans[index].input_share), scans[index].range_key);
+    scan.phase_clock.emplace(state_->loop_.get_time());
     scan.progress.signal_event(scan.graph->start_node);
     state_->scheduler_.add_scan(scan, priority);
   }
@@ -560,6 +591,10 @@ std::optional<MemoryBound> Engine::get_memory_bound(const ScanId& id) const {
   }
   const uint32_t complete_count = scan->graph->required_stage_counts[scan->progress.get_exchanged_stage_index()];
   return state_->get_weight_mask(*scan->weight_mask).model->scan_memory_bounds[complete_count];
+}
+
+void Engine::set_phase_hook(Callback<void(const ScanId&, const ScanPhases&)> hook) {
+  state_->phase_hook_ = std::move(hook);
 }
 
 void Engine::set_failure_hook(Callback<void(const Error&)> hook) { state_->failure_hook_ = std::move(hook); }

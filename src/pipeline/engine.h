@@ -13,6 +13,7 @@
 #include "pipeline/frame.h"
 #include "pipeline/job.h"
 #include "pipeline/options.h"
+#include "pipeline/phase_clock.h"
 #include "protocol/bundle.h"
 #include "protocol/weights.h"
 
@@ -161,6 +162,8 @@ class Engine {
   std::optional<MemoryBound> get_memory_bound(const ScanId& id) const;
   // `hook` runs on the loop's thread and must not call the engine.
   void set_trace_hook(Callback<void(const TraceEvent&)> hook);
+  // `hook` runs when a scan is complete, and must not call the engine.
+  void set_phase_hook(Callback<void(const ScanId&, const ScanPhases&)> hook);
   // `hook` is posted if a message or a tensor of a scan or a weight mask has changed in memory. That is fatal like an
   // error of receive_frame(), and the batch does not complete.
   void set_failure_hook(Callback<void(const Error&)> hook);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "pipeline/flow.h"
+#include "pipeline/phase_clock.h"
 #include "protocol/scan_evaluation.h"
 
 namespace twinfer::pipeline {
@@ -31,6 +32,7 @@ struct ScheduledFlow {
   std::shared_ptr<const TileGraph> graph;
   Flow progress;
   std::shared_ptr<protocol::ScanEvaluation> evaluation;  // Of a started scan.
+  std::optional<PhaseClock> phase_clock;                 // Of a started scan, until it is complete.
   std::shared_ptr<protocol::OpenedWeights> weights;      // Of a weight mask.
   std::shared_ptr<Job> job;                              // Of a job.
   ScheduledFlow* weight_mask = nullptr;                  // Of a scan.

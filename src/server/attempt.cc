@@ -81,6 +81,7 @@ void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, boo
   }
   server_.metrics.evaluation_seconds.Observe(to_seconds(server_.loop.get_time() - *acceptance_time_));
   server_.metrics.attempt_seconds.Observe(to_seconds(server_.loop.get_time() - request_.arrival_time));
+  report_phases(bundle_id);
   const std::span<const uint32_t> words =
       std::span(output_share).first(output_share.size() - protocol::kRangeSumWordCount);
   const uint64_t range_sum = protocol::read_range_sum(output_share);
@@ -90,6 +91,27 @@ void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, boo
   update.mutable_output()->set_bundle_id(bundle_id.to_bytes());
   const Bytes bytes(reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes());
   send_update(std::move(update), server_.metrics.succeeded_attempts, Buffer::copy_from(bytes));
+}
+
+void Attempt::report_phases(BundleId bundle_id) const {
+  const pipeline::ScanPhases& phases = evaluation_phases_;
+  const Duration evaluation_time =
+      phases.compute + phases.loop_wait + phases.worker_wait + phases.send_wait + phases.partner_wait;
+  const std::array<std::pair<const char*, Duration>, 8> durations{
+      {{"queue", admission_time_ - request_.arrival_time},
+       {"commit", *acceptance_time_ - admission_time_},
+       {"compute", phases.compute},
+       {"loop_wait", phases.loop_wait},
+       {"worker_wait", phases.worker_wait},
+       {"send_wait", phases.send_wait},
+       {"partner_wait", phases.partner_wait},
+       {"output", server_.loop.get_time() - *acceptance_time_ - evaluation_time}}};
+  std::string text;
+  for (const auto& [name, duration] : durations) {
+    server_.metrics.attempt_phase_seconds.Add({{"phase", name}}).Increment(to_seconds(duration));
+    text += fmt::format("{}={:.4f} ", name, to_seconds(duration));
+  }
+  spdlog::debug("phases of bundle {}: {}task_time={:.4f}", bundle_id.to_hex(), text, to_seconds(phases.task_time));
 }
 
 void Attempt::send_update(wire::AttemptUpdate update, prometheus::Counter& counter, Buffer payload) {

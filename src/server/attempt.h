@@ -8,6 +8,7 @@
 #include "admission/decision.h"
 #include "base/buffer.h"
 #include "client.pb.h"
+#include "pipeline/phase_clock.h"
 #include "server/context.h"
 
 namespace twinfer::server {
@@ -63,19 +64,25 @@ class Attempt {
   void set_refusal_cause(RefusalCause cause) { refusal_cause_ = cause; }
   // A `retry_delay` of zero says that no retry can succeed. The share stays valid.
   void send_refusal(const Error& error, Duration retry_delay = kDefaultRetryDelay);
+  // The attempt has its bundle, and waits for the ledgers.
+  void record_admission() { admission_time_ = server_.loop.get_time(); }
+  void record_evaluation(const pipeline::ScanPhases& phases) { evaluation_phases_ = phases; }
   // Returns the input share.
   RingArray send_acceptance();
   // Sends a failure instead unless `is_output_intact` and the input share had its checksum.
   void send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact);
 
  private:
+  void report_phases(BundleId bundle_id) const;
   void send_update(wire::AttemptUpdate update, prometheus::Counter& counter, Buffer payload = {});
 
   ServerContext& server_;
   AttemptRequest request_;
   InputShare input_share_;
   std::unique_ptr<AttemptClient> client_;
+  TimePoint admission_time_ = request_.arrival_time;
   std::optional<TimePoint> acceptance_time_;
+  pipeline::ScanPhases evaluation_phases_;
   std::optional<RefusalCause> refusal_cause_;
   bool is_input_intact_ = true;
   bool is_answered_ = false;

@@ -63,6 +63,10 @@ Metrics::Metrics(prometheus::Registry& registry)
                            .Name("twinfer_refused_attempts_total")
                            .Help("Attempts refused before any computation")
                            .Register(registry)),
+      attempt_phase_seconds(prometheus::BuildCounter()
+                                .Name("twinfer_attempt_phase_seconds_total")
+                                .Help("The time from successful attempts' arrivals to their output shares")
+                                .Register(registry)),
       received_bundles(add_counter(registry, "received_bundles", "Bundle halves received from dealers, or generated")),
       failed_bundles(add_counter(registry, "failed_bundles", "Bundle orders that failed or timed out")),
       peer_sent_bytes(add_counter(registry, "peer_sent_bytes", "Bytes of protocol frames sent to the partner")),

@@ -57,6 +57,7 @@ struct Metrics {
   prometheus::Counter& succeeded_attempts;
   prometheus::Counter& failed_attempts;
   prometheus::Family<prometheus::Counter>& refused_attempts;
+  prometheus::Family<prometheus::Counter>& attempt_phase_seconds;
   prometheus::Counter& received_bundles;
   prometheus::Counter& failed_bundles;
   prometheus::Counter& peer_sent_bytes;

@@ -31,6 +31,20 @@ Result<model::Evaluation> evaluate_reference(const RequestRecord& record, imagin
   return model.evaluator.evaluate_with_clamp_count(input);
 }
 
+// Times count from the request's scheduled time.
+nlohmann::ordered_json describe_attempt(const client::AttemptSummary& attempt, TimePoint scheduled_time) {
+  nlohmann::ordered_json description = {{"pair", attempt.pair_id},
+                                        {"start_s", to_seconds(attempt.start_time - scheduled_time)}};
+  if (attempt.acceptance_time) {
+    description["acceptance_s"] = to_seconds(*attempt.acceptance_time - scheduled_time);
+  }
+  description["end_s"] = to_seconds(attempt.end_time - scheduled_time);
+  if (!attempt.status.is_ok()) {
+    description["error"] = attempt.status.get_error().message;
+  }
+  return description;
+}
+
 }  // namespace
 
 void verify_results(std::vector<RequestRecord>& records) {
@@ -60,6 +74,9 @@ nlohmann::ordered_json describe_record(const RequestRecord& record, const std::s
       line["model_version"] = nullptr;
     }
     line["attempt_count"] = response.attempt_count;
+    for (const client::AttemptSummary& attempt : response.attempts) {
+      line["attempts"].push_back(describe_attempt(attempt, record.scheduled_time));
+    }
     line["pair"] = response.pair_id ? nlohmann::ordered_json(*response.pair_id) : nullptr;
     if (response.result.is_ok()) {
       line["bundle_id"] =

@@ -15,6 +15,7 @@ struct RequestRecord {
   ScheduledRequest scheduled;
   double submission_time_s = 0;
   double completion_time_s = 0;
+  TimePoint scheduled_time;
   const LoadModel* model = nullptr;          // Null if the request ended before it was bound to a version.
   std::optional<client::Response> response;  // Absent while unanswered.
   bool uses_gateway = false;

@@ -77,6 +77,7 @@ void LoadRun::submit_due_requests() {
       loop.post_after(from_seconds(delay_s), [this] { submit_due_requests(); });
       return;
     }
+    record.scheduled_time = start_time_ + from_seconds(record.scheduled.time_s);
     record.submission_time_s = get_elapsed_s();
     clients_[record.scheduled.hospital]->resolve_model(
         record.scheduled.model, std::nullopt,

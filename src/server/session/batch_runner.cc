@@ -5,6 +5,14 @@
 
 namespace twinfer::server {
 
+BatchRunner::BatchRunner(pipeline::Engine& engine, WeightVerifier& weight_verifier, Party party,
+                         const Seed& output_mask_key)
+    : engine_(engine), weight_verifier_(weight_verifier), party_(party), output_mask_key_(output_mask_key) {
+  engine_.set_phase_hook([this](const pipeline::ScanId& id, const pipeline::ScanPhases& phases) {
+    batches_.at(id.batch).scans[id.scan_index].attempt->record_evaluation(phases);
+  });
+}
+
 Status BatchRunner::announce_batch(Batch batch) {
   const BatchId id = batch.id;
   if (batches_.contains(id)) {
@@ -13,6 +21,7 @@ Status BatchRunner::announce_batch(Batch batch) {
   std::vector<pipeline::ScanAnnouncement> announcements;
   announcements.reserve(batch.scans.size());
   for (const AdmittedScan& scan : batch.scans) {
+    scan.attempt->record_admission();
     announcements.push_back({batch.weight_mask_id, scan.bundle.role});
   }
   TWINFER_RETURN_IF_ERROR(engine_.announce_batch(id, announcements));

@@ -29,8 +29,7 @@ struct Batch {
 
 class BatchRunner {
  public:
-  BatchRunner(pipeline::Engine& engine, WeightVerifier& weight_verifier, Party party, const Seed& output_mask_key)
-      : engine_(engine), weight_verifier_(weight_verifier), party_(party), output_mask_key_(output_mask_key) {}
+  BatchRunner(pipeline::Engine& engine, WeightVerifier& weight_verifier, Party party, const Seed& output_mask_key);
 
   // Makes the partner's frames for `batch` valid. Sends nothing.
   Status announce_batch(Batch batch);
