@@ -8,6 +8,7 @@ import re
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 from conftest import edit_file, wait_until
@@ -230,6 +231,25 @@ def test_config_reload_reports_a_refusal_that_config_check_cannot_predict(cluste
     result = run_twinfer(*reload_command, check=False)
     assert result.returncode == 1
     assert "dealer0 refused the reload" in result.stderr
+
+
+def test_config_reload_waits_for_a_stalled_node(cluster, twinfer_binary):
+    node_file = cluster.directory / "nodes/dealer0/node.toml"
+    command = [
+        twinfer_binary,
+        "config",
+        "reload",
+        "dealer",
+        node_file,
+        "--pid",
+        str(cluster.get_node("dealer0")["pid"]),
+    ]
+    cluster.send_signal(["dealer0"], signal.SIGSTOP)
+    with subprocess.Popen(command) as process:
+        time.sleep(3)
+        cluster.send_signal(["dealer0"], signal.SIGCONT)
+    assert process.returncode == 0
+    assert cluster.get_metric("dealer0", "twinfer_reloads_total") == 1
 
 
 def test_a_node_shows_each_reload_that_config_reload_refuses(cluster, run_twinfer):

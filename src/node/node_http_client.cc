@@ -10,17 +10,17 @@
 
 namespace twinfer::node {
 
-Result<std::string> fetch_node_page(const config::Address& metrics_address, const std::string& path) {
-  const Result<transport::HttpResponse> response =
-      transport::fetch_http_page(metrics_address, path, std::chrono::milliseconds(1500));
+Result<std::string> fetch_node_page(const config::Address& metrics_address, const std::string& path,
+                                    std::chrono::milliseconds timeout) {
+  const Result<transport::HttpResponse> response = transport::fetch_http_page(metrics_address, path, timeout);
   if (!response.is_ok() || response->status != 200) {
     return Error{ErrorCode::kUnavailable, response.is_ok() ? response->body : "no answer at its metrics address"};
   }
   return response->body;
 }
 
-Result<wire::NodeStatus> fetch_node_status(const config::Address& metrics_address) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string page, fetch_node_page(metrics_address, "/status"));
+Result<wire::NodeStatus> fetch_node_status(const config::Address& metrics_address, std::chrono::milliseconds timeout) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string page, fetch_node_page(metrics_address, "/status", timeout));
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;  // The node may run another release than the installed one.
   wire::NodeStatus status;
@@ -31,7 +31,7 @@ Result<wire::NodeStatus> fetch_node_status(const config::Address& metrics_addres
 }
 
 Status reload_node(const std::string& name, int pid, const config::Address& metrics_address) {
-  Result<wire::NodeStatus> status = fetch_node_status(metrics_address);
+  Result<wire::NodeStatus> status = fetch_node_status(metrics_address, kNodeResponseTimeout);
   if (kill(pid, SIGHUP) != 0) {
     return make_error(ErrorCode::kIoFailure, "cannot send SIGHUP to process {}: {}", pid, std::strerror(errno));
   }
