@@ -60,7 +60,8 @@ class Site:
             queries = [query for query in self.index.queries[:] if query.StudyInstanceUID == self.study_uid]
             return sum("PatientName" in query and "AccessionNumber" in query for query in queries)
 
-        assert self.send_image(scan := self.create_image("positive")) == "S"
+        scan = self.create_image("positive")
+        assert self.send_image(scan) == "S"
         wait_until(lambda: count_study_queries() >= 3, 120)
         return scan
 
@@ -142,7 +143,7 @@ def test_result_counts_again_as_soon_as_the_pacs_confirms_it(site):
 @pytest.mark.parametrize(("obeys_notes", "expected_priority"), [(True, "R"), (False, ">=R")])
 def test_note_with_a_long_list_leaves_no_priority_of_a_rejected_image(site, obeys_notes, expected_priority):
     site.index.obeys_rejection_notes = obeys_notes
-    assert site.send_image(positive := site.create_image("positive")) == "S"
+    positive = site.send_first_image()
     listed_uids = [*(uid.generate_uid() for _ in range(40)), positive.SOPInstanceUID]
     site.index.add_instances(change_scan(create_note(positive, "113037", listed_uids), SeriesInstanceUID="2.25.4"))
     send_note(site.gateway, positive, "113037", listed_uids)

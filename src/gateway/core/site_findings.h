@@ -9,6 +9,11 @@ namespace twinfer::gateway {
 
 enum class WorklistPriority : uint8_t { kRoutine, kAsap, kStat };
 
+struct StudyPriority {
+  WorklistPriority confirmed = WorklistPriority::kRoutine;  // The highest one among the results that count.
+  bool may_be_higher = false;
+};
+
 struct FindingOptions {
   WorklistPriority priority = WorklistPriority::kRoutine;  // Of a positive finding.
   std::string code;                                        // Empty, or with `coding_scheme`.

@@ -34,11 +34,6 @@ struct PacsImage {
 };
 using PacsImages = std::multimap<std::string, PacsImage>;  // By SOP instance UID.
 
-struct StudyPriority {
-  WorklistPriority confirmed = WorklistPriority::kRoutine;  // The highest one among the results that count.
-  bool may_be_higher = false;
-};
-
 // Whether the PACS has corrected the View Position of `image` to `view_position`, which is outside `views`.
 bool has_excluded_view(const wire::ImageIdentifiers& image, const std::string& view_position,
                        const imaging::TermSet& views);

@@ -1,7 +1,7 @@
 // The HL7 2.5.1 message of a result, and its acknowledgement. docs/reference/hl7.md lists the fields.
 #pragma once
 
-#include "gateway/reconciliation/study_priority.h"
+#include "gateway/core/site_findings.h"
 #include "imaging/dicom_attributes.h"
 
 namespace twinfer::gateway {
