@@ -88,6 +88,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Networks that amplify perturbations](unstable-networks.md)
 - [Fewer flights and bytes for transformers](transformer-rewrites.md)
 - [Attention in windows](windowed-attention.md)
+- [Accuracy and single scans of the test models](measured-models.md)
 
 ## Sessions, transport and memory
 

@@ -115,3 +115,9 @@ of 1.3. One `--core-speed` cannot cover both, so `--ot-ns` is an input. The rows
 The last two rows correspond to 15 and about 32 ns per OT. The default became 11 after them, which predicts 1.73 s and a capacity of
 1.17 for the third row, so that agreement is a fit. The model does not count the second product of a 32-bit ring, which is the likely
 error of the second row.
+
+## Errors on separate machines
+
+On separate 4-core Zen 5 machines with 0.2.0 and without dealers,
+with `--core-speed 1.3`, the CPU time was within 10%. Their cores also carried
+[network tunnels](../docs/performance.md#limits), which took a quarter of them: leave such cores out of `--server-cores`.

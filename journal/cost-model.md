@@ -93,3 +93,44 @@ Two rows miss, and neither was profiled.
   216 flights took 3.94 to 3.97 s, so the slower cores are the likely cause.
 - The fine-tuned ResNet-18 served every scan from a flat pool, with two thirds of the servers' cores idle and the link at
   about 70%. The shaper and the verifying load generator shared one core.
+
+## The prices
+
+As of `8d5ae15f`.
+
+Most gates have several forms with equal results. For each layer the plan takes the form that costs least on the cluster file's
+[`[link]`](../docs/reference/configuration.md#cluster-file). `src/protocol/cost_model.h` sets the prices, in online bits:
+
+| Item | Price |
+|---|---|
+| A bit between the servers during a scan | 1 |
+| An OT | `(1 - w) * (1.5 + 2 * g)`, for its traffic and its CPU time |
+| A bit from a dealer | `(1 - w) * g / 3`, and at least 1/12 |
+| A flight | `w` times the bits that the link carries in half a round trip: in both directions with a dealer, and in one without |
+
+`g` is the bandwidth in Gbit/s, limited to the range 0.25 to 10. The weight of latency is `w = q^2 / (q^2 + 2 s^2)`, at most
+0.75, where `s` is what the delay `d` of the model's flights leaves of the latency target. With dealers, `q` is `d`. Without, it is the larger of
+`d / max(g, 1)` and 2.25 times an estimate of the time for which a scan occupies the pair. So a shallow model saves bytes and OTs, and a
+deep one flights: `w` is about 0.2 for ResNet-18 and 0.75 for ResNet-34.
+
+A gate without a dealer can take up to three flights beyond its nominal ones, which are priced with `w` of at least 0.1. Gates that run in parallel
+share a flight, and parallel splines take the same number. Gates beside the critical path get no credit for a flight. They take what slack remains if
+all critical gates are short, the largest tensors first. The compiler takes the cost of each width from the same gates, with an OT at 1 bit. A model
+file serves every link.
+
+`twinfer model inspect MODEL.twm` gives these figures, for the measured models. MB are each way per scan, with
+generation and the 32 MiB [LPN table](../docs/internals/generation.md#oblivious-transfers). The 4 MiB table adds 0.11 MB per million OTs.
+
+| Model and link | Without dealers: flights | MB | OTs | With dealers: flights | MB | Dealer MB |
+|---|---|---|---|---|---|---|
+| ResNet-18 | 91 | 42.0 | 85M | 81 | 17.1 | 63 |
+| The same, `--latency-target-s 10` | 104 | 40.7 | 83M | 82 | 17.1 | 62 |
+| The same, `--latency-target-s 2` | 70 | 48.0 | 91M | 81 | 16.6 | 69 |
+| The same, `--round-trip-ms 1` | 138 | 39.0 | 84M | 82 | 17.1 | 62 |
+| The same, `--bandwidth-mbit-s 5000` | 85 | 45.2 | 78M | 81 | 17.3 | 63 |
+| U-Net on ResNet-18 | 111 | 132.4 | 206M | 115 | 46.9 | 159 |
+| MobileNetV3 | 342 | 255.7 | 423M | 343 | 199.8 | 340 |
+| EfficientNet-B0 | 529 | 679.5 | 1,056M | 539 | 552.8 | 939 |
+| ConvNeXt-T | 501 | 840.0 | 1,397M | 506 | 555.2 | 902 |
+| ResNet-50, briefly trained | 203 | 241.3 | 521M | 209 | 90.7 | 412 |
+| DenseNet-121, briefly trained | 382 | 287.0 | 546M | 496 | 137.9 | 381 |

@@ -105,3 +105,52 @@ The triples of 96 bundles did almost what 35 more complete bundles did, in a sev
 
 A session fills a deeper pool: 16 core-seconds per server for the demo model on a loaded Intel family 6, against about 6. That is background work, but a session that ends loses it.
 The tests' clusters therefore keep 16 bundles, except those of the fault tests and the manual.
+
+## The pool's rules
+
+As of `8d5ae15f`.
+
+The pool holds `pool_bundle_count` bundles, or one second of admissions if that is more, divided among the loaded versions
+by their demand over the last 5 s. An inactive version without demand has 2. A bundle counts once both servers have their halves.
+A *slot* is the pool's entry for one bundle, from its order to its use.
+
+Without dealers, the pool also holds the triples of `pool_triple_count` further bundles, divided in the same way. They are most of a bundle's
+traffic and a small part of its memory. An order takes the oldest ready triples, and adds their pads. New triples are ordered only while
+every version has half of its bundles and no client waits.
+
+- The active versions of the [placed](../docs/internals/placement.md) models are loaded ahead of demand. While fewer than 4 versions are loaded, so are those published or requested in the
+  last 10 minutes. Any other stored version is loaded after its first attempt.
+- Once the running scans hold more bundles than a quarter of the pool, each further bundle of theirs defers one
+  order, down to half of the slots. A burst of admissions thus adds little memory.
+
+The next order goes to the version that recently had the least of the supply's time. A version with only backfill goes last, and waits
+while live scans need the full supply. Without dealers it also has only one open order while there are live scans. A version with running scans orders at most 4 bundles more than the free memory could run, and one fewer per 10 running scans, down to 1.
+
+### Weight masks
+
+A mask serves at most `scans_per_weight_mask` scans, and the follower enforces that. The leader proposes masks until they
+cover the pool's slots, plus up to 64 orders, and `F`, with the digests if there is no dealer, is sent as soon as a mask's
+record is committed. So the next mask is open and has bundles before the current one is exhausted. With
+`scans_per_weight_mask = 1` every slot has its own mask, whose F travels while the bundle waits in the pool. A scan starts
+before its F has arrived only if no other is running. A mask is closed, and its seed wiped, after its last scan. With
+short fractions, a mask takes the digests of an open one, which therefore stays open until that record is committed.
+
+### Memory
+
+The leader keeps one account for both servers, and reserves before either allocates: the stored versions' plans, the loaded ones' weights and
+tile graphs, each mask, each server's part of each bundle, and each running scan. Without dealers it also reserves the OT state,
+the digests and each open order's working memory. Each server is charged for its own stored versions and workers.
+Only a faulty leader exceeds the follower's limit, and the follower ends the session at twice that limit.
+
+The pool's bundles take at most half of what the models leave, and its triples a quarter. Ready triples count as free memory, and any
+reservation that needs it drops them first. When attempts are refused for lack of memory, surplus bundles and then
+idle versions are dropped.
+
+A version that has no running scan, and whose clients wait for memory, *claims* what one scan needs. Until that scan runs, no other
+version's orders or scans may use that memory. Once no scan runs, the leader drops other versions' bundles, and then unloads those versions, until the claim fits. The claim ends 3 s after the
+version can start a scan, and passes to the next one that has lacked memory since its last scan. So models that do not fit together alternate, and their scans are late.
+Backfill claims no memory while another version has live scans.
+
+Freed buffers are cached only below 7/8 of `memory_limit_mib`, and for at most 20 s. The code, up
+to 0.4 MiB per connection, the kernel's socket buffers and a share file that is being read are outside the account, so give
+a server 50 MiB and a third more than its limit.

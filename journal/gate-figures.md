@@ -5,7 +5,7 @@ build/release/bin/compare_gates chest_resnet18.twm
 ```
 
 printed these tables for ResNet-18 at 224x224, as 0.1.0 compiles it; the two default rows together are all gates of one
-scan. For a [narrow pool](../docs/internals/gates.md#the-narrow-pool) the first table has only that form. Flights, MB and
+scan. For a [narrow pool](narrow-pool.md) the first table has only that form. Flights, MB and
 ms are per scan, bits and ns per output element. Online figures are each way. The server's time is the mean of the two
 parties. Times are CPU time on one AMD Zen 5 core with AVX-512. Each is the shortest of 8 runs of 9 repetitions on a
 shared machine, where the slowest run took about twice as long. `protocol_benchmark` times single gates.

@@ -39,7 +39,7 @@ An idempotency key costs 9 ms per 12.5 MB, for the SHA-256 that detects a key re
 a client's bug would return another patient's result, so it stays. Hashing the small tensor would be cheaper, but a
 repeat would then need a decoder and the first request's model version.
 
-**Repeated on an idle machine** (commit 752157c, one run; the table is in [Gateway](../docs/reference/gateway.md)). Medians fell
+**Repeated on an idle machine** (commit 752157c, one run; [later figures](report-delivery.md#the-gateways-latency-with-a-backlog)). Medians fell
 to between a quarter and two thirds. The bare upload was the first 12.5 MB case, and its slowest request took 180 ms.
 It used 26 ms of CPU time, against 20 and 14 ms for the later form and polled cases, which do no less work. That suggests
 an effect of the order, which was not tested: the benchmark warms up with one request, so with one decoder process.

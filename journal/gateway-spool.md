@@ -57,3 +57,31 @@ for two hours, or a clock step, would fail a whole queue that the pairs could ha
 - SIGKILL does not test syncs, since the page cache survives it. `spool_power_loss_test.cc` recovers from only what SQLite
   has synced. It fails with `synchronous = NORMAL`. It does not model
   torn writes or lost directory entries.
+
+## The tables of format 5
+
+| Table | One row per | Encrypted | In the clear | Deleted |
+|---|---|---|---|---|
+| `spool` | Spool | `SpoolState` of `proto/spool.proto`: the clock, the counters and the last changes | The format version, a check of the key, a revision | Never |
+| `requests` | Accepted request | `SpooledRequest`: everything that a client sees | Id, version id, order, keyed digests that find a resend, the image's rotation and mirroring | `result_retention_hours` after it has ended and its report has left |
+| `pending` | Pending request | | Priority, version id, a keyed digest of the sender, deadline, lease | With the outcome's commit |
+| `inputs` | Pending request | The model's integer input | | Likewise |
+| `queues` | Change of a priority's, version's and sender's pending requests | | Their number and size | When they are summed, each second. Rebuilt at each start |
+| `counter_changes` | Concurrent transaction on PostgreSQL | | Its changes of the counters | When the state is next stored |
+| `reports` | Undelivered report and destination | The DICOM attributes that it needs | The destination's name, priority, lease, retry time, refusal count, last error, cause of a hold | When it is delivered, dropped or withdrawn |
+| `previews` | Undelivered overlay | The scan, with at most 1,024 pixels per side | | With the last report that needs it |
+| `exclusions` | Study, model and cause of images without a request | `Exclusion`: the cause, the identifiers, the requests that they have withdrawn or held, and the UIDs that a rejection note lists | Order and time | `result_retention_hours` after its last image, or after 100,000 newer rows |
+| `identifiers` | Patient ID, study UID or accession number of a request or an exclusion, input checksum of a DICOM request, instance that a rejection note lists, and mark of a recheck | | Its keyed digest | With that row |
+| `documents` | Lifecycle record with its cluster, pair update, canary verdict, a pair's readmission count, digest of a canary's result, a pair's check after a restore, a moved spool's restore, the last long downtime, a day's `StatisticsGroup` or device, the `RecheckSchedule`, batch of tombstones (`StoredTombstones`), or `MoveCursor` of a moved batch, with its request ids | Its contents | Kind and key | When it is obsolete |
+| `versions` | Model version | | The public version description | Never |
+
+An erased or cancelled image's tombstone has the first 16 bytes of the HMAC-SHA-256 of `SIZE:PATIENT_ID:SOP_INSTANCE_UID`, where `SIZE` counts the ID's bytes.
+Its key is the keyed digest of `tombstone digests`. A move adds each spool's key as a tombstone, encrypted for the other with the name `tombstone digest keys`.
+An erased image's tombstone also has its study's digest in `identifiers`, unless the erasure kept a request of the image. A spool that lacks the tombstone erases the image's requests in that study.
+The study's UID, or `*` without one, in place of `SOP_INSTANCE_UID` refuses all the patient's images in that study.
+An erasure's selector has a tombstone with its digest in `identifiers` and the search's time. A spool that lacks it erases the earlier matches.
+A gateway replaces its tombstone file atomically.
+
+SQLite commits to a write-ahead log with `synchronous = FULL`. `secure_delete` zeroes deleted rows, and the log is truncated
+once a second. Two more files reveal a restored copy: the spool records the inode and change time of the empty
+`spool.anchor`, and `spool.watermark` holds the number of submissions, outcomes and erasures that the gateway has seen.

@@ -79,3 +79,54 @@ check, an uncounted check and a count that a restart forgets all fail it.
 
 A reused OT base with fresh roots, and a reused `u` under new public polynomials, repeat no byte. Move-only types exclude
 the first, and the mutants of `tests/generation_mutants/` cover both.
+
+## The order of the jobs
+
+As of `8d5ae15f`.
+
+| When | Job | Waits for |
+|---|---|---|
+| A session starts | OT bootstrap | Nothing. The pair is ready after it |
+| Both ledgers hold a weight mask | Digests, beside `F`, unless an earlier mask's serve it | Nothing |
+| The leader orders a bundle | Pads | The previous bundle's segments, but not their check |
+| | Triples | The mask's digests |
+| | Guard bits, and the triples from OTs | The bundle's checked pads and its triples |
+
+The leader may order the triples [long before the rest](../docs/internals/sessions.md#bundle-pool). Jobs run in the order of their due times, and guard bits first.
+
+The leader keeps as many orders open for each role, since the roles send and store different amounts: one, and one more per 3 workers of the
+server with fewer, up to 8. The further ones wait while the open bundles take 96 MiB per worker. An order reserves
+the bundle and its working memory on both servers, and always runs to its end. Generation needs no ledger record: it uses
+only fresh randomness, and a bundle is recorded when a scan takes it, as with dealers.
+
+Versions get their first weight mask and bundle one at a time, and those with waiting clients go first. So a session's first
+result does not wait for the other versions.
+
+### In the engine
+
+- Each party sends a ready frame when it starts a job, and runs no task before it has the partner's. So no message arrives
+  for an unknown job.
+- A task may wait for a *milestone*, a task of the previous job of its kind at the same server. So such jobs overlap.
+- Job tasks have the executor's last priority and take about 1 ms, so a scan waits at most for the ones that are running.
+  While a scan runs, only overdue jobs take the last worker.
+- Job messages are background traffic. Jobs go in the order of their due times, and each party tells the other its own.
+  Two exceptions keep both the cores and the link busy: the workers first take a task that writes or consumes a message of
+  16 KiB or more, unless its job is bound by the cores, and the link first takes a smaller message.
+- A job cannot be cancelled. A task's error stops the engine before that task's message leaves, and ends the session.
+
+### Background traffic
+
+Workers and link take urgent nodes first, then the others; within each class, the batch with the lowest priority value.
+A node is urgent when its scan needs it within 3 flights. A weight mask inherits the priority of its batches, and
+weight masks with a ready node get at least 1/8 of the tasks and of the foreground bytes.
+
+A weight mask that no scan waits for is *background* traffic, like the dealers' corrections. Both would delay every
+flight of the running scans if they filled the network's queues.
+
+- A background frame leaves only while the link is otherwise idle. A mask becomes foreground traffic when
+  its scan starts.
+- The leader gives each incomplete bundle and mask a due time: half of the time in which the demand would drain the pool
+  to half of its target, and at most 3 s. Due times only move earlier. A bundle is paced at 200 Mbit/s or more; if it
+  needs more than 600 Mbit/s, nothing is paced.
+- The engine and the dealers send one transfer after the other, at the lowest rate that meets every due time. The
+  follower sends F at least as fast as it receives the leader's.

@@ -28,7 +28,7 @@ one map, scaled by that scan's deviation, and the allocator keeps a cell within 
 Scaling that direction to the slope of a score at its boundary keeps the maps from dominating the Hessians of weight rounding.
 A model without maps draws the same random numbers as before, so its program is unchanged.
 
-[Findings](../docs/reference/findings.md#heat-maps) has ResNet-18's figures. Latency is within the noise. The medians of three scans on
+[The last section](#resnet-18s-maps) has ResNet-18's figures. Latency is within the noise. The medians of three scans on
 alternating fresh clusters, in seconds without and with maps:
 
 | Run | Host contention | With dealers | Without |
@@ -57,3 +57,13 @@ Only each node's first input is followed. Branches that are shifted against each
 - Clients refuse unknown manifest fields, and the new ones keep that rule: a gateway that ignored the intended use or the
   thresholds would report less than the vendor declared. `infer` of e0e9441 refused such a version with a clear error, and scored
   a model without the fields on the same cluster.
+
+## ResNet-18's maps
+
+ResNet-18 at 224x224 with three labels, by `scripts/bench scan/heat_maps.py --round-count 0` and `twinfer model inspect`:
+
+| | |
+|---|---|
+| Correlation with ONNX Runtime's maps on 310 test scans | Lowest 0.99993, median 0.99999 |
+| Change of the bytes between the servers, as the plan declares them | -0.1% without dealers. With them -1.3%, and +1.0% from the dealers. The compiler's sampling moves them by as much |
+| Added flights | None |

@@ -80,7 +80,7 @@ nothing; the test now asserts that the results are tainted.
 
 ## Time
 
-The [manual](../docs/internals/generation.md#costs-and-limits) has the benchmark's ranges, which were taken while other processes
+[The last section](#costs-by-model) has the benchmark's ranges, which were taken while other processes
 loaded all cores. An earlier run gave 2.0 s per mask and 168 ms per bundle. The prototype's kernels took 2.2 to 3.2 s, and
 120 to 161 ms without bit packing and `B_i * A_i`.
 
@@ -136,3 +136,21 @@ ours sends about 0.95, and 20.6 MB per mask instead of 1.6. For 14x14x256 to onl
 The design asks for this step only if a measured pair is limited by its link. With four cores, [ours are limited by their
 cores](two-party-profile.md). The step would also add 3.9 s to a restart that may take 10 s, and two masks would take 0.9 GB
 more of the default 3 GiB, which is eight bundles of the pool.
+
+## Costs by model
+
+MB per server, counted from the compiled models, with short fractions and then without. `twinfer model inspect` gives a
+bundle's whole traffic.
+
+| Model | Digests: sent | Digests: held | Bundle: sent | Bundle: held while `TripleJob` runs |
+|---|---|---|---|---|
+| Chest ResNet-18 | 101; 125 | 290; 261 | 4.5; 9.1 | 49; 53 |
+| U-Net | 138; 161 | 385; 345 | 17.5; 35.1 | 142; 153 |
+| DenseNet-121 | 1,086; 1,315 | 2,029; 2,008 | 36.8; 71.0 | 373; 398 |
+
+`build/release/bin/lattice_benchmark` on one core of a Zen 3, with AVX2. Ranges of six runs, for ResNet-18's layers in rings of 27 bits:
+
+| | With short fractions | Without |
+|---|---|---|
+| The digests | 2.7 to 3.0 s | 3.9 to 4.7 s |
+| A bundle | 230 to 243 ms | 279 to 344 ms |

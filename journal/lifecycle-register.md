@@ -80,3 +80,40 @@ The last needs a power loss on a majority between two commands' prepare and acce
 after each message, and follows it with each command. A seed took 0.7 s on a loaded Intel family 6 model 207.
 
 The wrong guess was the size. The study expected about 200 lines each way, and the cases above made the proposer and the acceptor about 700.
+
+## The rules
+
+As of `8d5ae15f`.
+
+A starting server first takes the records and ballots of up to eight servers of its own operator, and answers no hospital until they
+have answered or 1 s has passed. Then, about every 3 s, each server asks one random server of its own operator for its inventory, and
+copies the records, ballots and shares that it lacks. That fills a new or replaced server and replaces a corrupt share. A copy
+is served only after it has been verified against the version id. With a single pair there is no second copy, so
+publish again. A publication verifies the file of a share that the server already has.
+
+A lifecycle record is a claim or a restriction of a name, an
+activation or a retirement, signed by the name's owner.
+
+- Each name has its own sequence. A new record takes the Unix time in milliseconds, or the name's highest number plus 1.
+- Of a name's activations, the highest sequence number wins, then the highest version id. A server that lacks the
+  activated version does not serve that name.
+- No record undoes a retirement, and a forced one replaces an unforced one. A retirement or a restriction takes effect even if
+  the disk is full, and the server then keeps trying to write it.
+- A second signature, of a `TWINSCOP` container with a `ClusterScope` followed by the record, names the cluster. A server takes
+  a record from a hospital only if that is its own cluster.
+- A record whose certificate is revoked has no effect from the next reload on. It still keeps the name for its owner.
+  Up to the sequence 2^62, a revoked activation or restriction also supersedes earlier ones, and an operator's servers copy it.
+- While a name's activation is revoked or has no CA, none of its versions is served.
+- A retirement whose CA is removed, or a former owner's revoked one, still refuses new requests, unless an earlier release has activated its version. `model list` does not show it.
+
+A name's set of records is the value of a CASPaxos register. The vendor's command has a majority promise its ballot, adopts the latest
+accepted value, adds its record, has a majority accept the result, and commits it. Only committed records are in force.
+
+- A ballot is a signed claim, whose sequence is the ballot number. That of a former owner counts as 0, as does a revoked or unverifiable one above 2^62.
+- The majority must hold for the command's cluster file, and for that of each server that answers.
+- A server votes only what it has synced, and only once it has [caught up](../docs/guides/operations/pairs.md#change-a-model-without-a-majority).
+- A command replaces no record that is later than the first majority of answers to its first listing.
+- The value keeps revoked and unverifiable retirements, which take no effect but bar the activation of their versions.
+
+A command exits with 0 once its record is in force on a majority, and on two servers of each operator or its only one. That one may be
+missing if its partner's operator and its party have two each.

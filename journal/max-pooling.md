@@ -37,3 +37,19 @@ bytes, but has no three-way level to pay for the three flights, so it keeps the 
 
 Not built: opening each element once and taking differences in public. With stride 2 there are as many differences as
 elements, so it saves nothing.
+
+## The lowering
+
+As of `8d5ae15f`.
+
+In general a pool is a tournament of `max(u, v) = v + rectify(u - v)`, along the columns and then along the rows, in a
+ring two bits wider than its values. The last level widens the result.
+
+A strided pool of three rows that is the only consumer of a `Requantize`, as in the stem of ResNet and DenseNet, is
+reordered: truncate, tournament along the columns, three-way gate along the rows, clamp. Truncation and clamping are
+monotonic, so the result is the same, and only the pool's outputs are clamped. A maximum would hide an out-of-range value below a
+lower limit or outside all windows, so such a layer is not reordered, here or in a narrow pool. Without a dealer the rows take a
+tournament too. With one, the columns take a three-way gate as well if its three saved flights outweigh its bytes.
+
+A single window of at least 32 elements, such as a softmax's row, is reduced in groups of up to 8. One gate compares each pair of a group, and a second selects
+the candidate that has won all its comparisons. The cost model chooses the sizes: 197 elements take 10 or 11 flights in a deep model, against 19 to 21 in groups of 2.

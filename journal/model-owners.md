@@ -96,3 +96,11 @@ takes effect in memory first, and the deletion precedes the write, which it may 
 A prefix that marks a key as optional would keep misspellings fatal, but every later key would carry it for good.
 Refusing them only on servers would stop a rolling upgrade of one shared file. So every process ignores them, nodes log
 them, and `config check` refuses them. A key that must not be ignored needs a new `format_version`.
+
+## The publication record
+
+The publication record is JSON with the `format` "twinfer publication 2". `model_version` is the last published version.
+Each entry of `sharings` has a version, its seed, and for each party the SHA-256 fingerprints of the CA keys at the last
+publication (`ca_keys`) and at all of them (`all_ca_keys`). A sharing is used again if each operator has a key in its
+party's `ca_keys`, and none in the other party's `all_ca_keys`. If the keys differ from `ca_keys`, both parties must also
+hold the version already. A record of format 1 has one sharing and no keys, so only that last condition applies.

@@ -10,7 +10,7 @@ give all six before a distant one had connected. Six of the seven tests in `mode
 | A read quorum | Rejected. An activation is confirmed by four servers, so a client would need all but three of the fleet |
 | A server answers only once it has a session | Rejected. Both servers of a pair can have missed the activation, and a gateway could accept nothing while one server of the only pair is down |
 | A server answers only after a round with its operator's servers | Rejected. That server may be as stale, and with one pair there is none |
-| Ask every connected server, and wait longer the fewer have answered | Chosen, and the only one built. No message changes. The rule is in [Hospital commands](../docs/reference/clients.md#the-active-version) |
+| Ask every connected server, and wait longer the fewer have answered | Chosen, and the only one built. No message changes. The rule is in [Hospital commands](../docs/reference/lifecycle.md#the-active-version) |
 
 With all servers up, the cost is the round trip to the farthest one, to which a scan needs a connection anyway: the test resolves
 within 0.2 s of the client's start at 30 ms, in simulated time. With fewer than two ready pairs and a server missing, the first

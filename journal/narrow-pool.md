@@ -49,3 +49,20 @@ ring 27 instead of 26.
 `activation_bits`. `NarrowInputIsProvedForTheEnforcedRangeInThePredictedRing` covers the compiler.
 
 The deeper models were not compiled again, so their gain is unmeasured.
+
+## The lowering
+
+A first layer's values have tight bounds, so its ReLU needs no upper clamp. With `has_narrow_input`, a `Requantize` declares
+that in each channel its `minimum` and all truncated values differ by less than `2^activation_bits`. The compiler proves that for
+the [enforced input range](../docs/internals/protocol.md#the-input-bound), and publishing checks it for the declared one. The flag changes no
+result, only the lowering of a 3x3 pool that is the layer's only consumer:
+
+1. Truncate, into a ring of `activation_bits + 1` bits.
+2. Along the columns, compare two elements of each window. In the same flights, rectify one element of each 3x3 window. With
+   stride 2, those are a sixteenth of the tensor.
+3. Compare the result with the third column, which has the rectified elements, and then along the rows.
+4. Widen the result: in the last comparison without a dealer, and with an extend gate with one.
+
+That takes three flights less than the clamp without a dealer, and two less with one. The next layers' rings must hold the
+unclamped values, so the compiler sets the flag only for a first ReLU with a strided pool, and only if 32-bit rings then
+limit no layer's precision.

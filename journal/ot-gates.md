@@ -90,3 +90,86 @@ In the prototype the rank alone missed a reused choice bit, so the mutants are h
 The cycle check treats received messages as constants. That looks wrong against an adaptive partner, whose replies depend on
 what it received. But the argument fixes a whole transcript and solves for the masks, and then they are constants. With
 edges through received messages, the selection's parity commitment would be a false cycle.
+
+## The construction
+
+As of `8d5ae15f`.
+
+The only preprocessing is [random OTs](../docs/internals/generation.md#oblivious-transfers). The parties open nothing. They compute the
+carries of the sum of their own shares, and send in alternation: the *early* side P has its input one flight before the
+*late* side Q. The construction is new and unaudited; each header names its sources.
+
+| Gate | Widths | Bits per flight: P, Q, P, Q | OTs | Stored bits: P, Q |
+|---|---|---|---|---|
+| Requantize | 28 to 28, shift 12, 10 activation bits | 24, 105, 74, 19 | 46 | 325, 402 |
+| | The same with a guard bit | 25, 111, 74, 19 | 47 | 332, 414 |
+| | The same with an OT at 7 bits | 21, 123, 83, 19 | 41 | 360, 449 |
+| | The same as a short gate | 40, 262, 19 | 36 | 446, 598 |
+| | With a guard bit and the out-of-range bit of a ReLU | 26, 124, 85, 20 | 50 | 367, 451 |
+| | That as a short gate | 41, 278, 35 | 41 | 491, 642 |
+| | That as a chained gate, with an OT at 3 bits | 18, 95, 60, 60, 18 | 41 | 340, 382 |
+| | | 18, 78, 28, 45, 38, 18 | 41 | 285, 359 |
+| | With an OT at 1 bit | 17, 58, 24, 20, 40, 26, 18 | 49 | 287, 275 |
+| Truncate | 25 to 15, shift 10 | 8, 22, 17, 14 | 14 | 72, 83 |
+| | 32 to 27, shift 8 | 6, 17, 12, 29 | 12 | 70, 98 |
+| Reduce | 8 to 24, short | 8, 40, 15 | 9 | 77, 94 |
+| Rectify | 15 to 15 | 10, 50, 38, 1 | 18 | 129, 132 |
+| | 12 to 28, with an addend | 8, 34, 31, 17 | 17 | 128, 156 |
+| Extend | 9 to 28 | 1, 19 | 1 | 20, 38 |
+| Product of two guard bits (offline) | To 28 | 1, 28 | 1 | 29, 56 |
+
+A test holds these costs against the gates. A gate of four flights adds three to a scan: its first travels with P's share
+of `E`, or with the previous gate's last flight. The two sides send and store different amounts, so the servers swap roles
+between bundles.
+
+### Carry networks
+
+A carry is a tree of formulas. Each continues a lower carry through bits that it commits itself, and then through *digits*: pairs of a carry
+bit and a propagate bit from earlier levels. Each input of a formula takes one OT, and its bits grow faster than its number of inputs. So a chain
+takes the fewest OTs, and a tree of small digits the fewest bits. Dynamic programming finds the network that costs least.
+A test holds these bits and OTs of an 11-bit carry:
+
+| Levels | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| An OT at 0.25 bits | 78; 11 | 51; 17 | 46; 15 | 44; 17 |
+| At 2 bits | 78; 11 | 54; 13 | 47; 14 | 47; 14 |
+| At 8 bits | 78; 11 | 57; 12 | 57; 12 | 57; 12 |
+
+### Requantize on OTs
+
+A gate of four flights has two levels of carries, and a *short* gate one. The conditions then select a word of `activation_bits + 1` bits. A
+correction may precede its choice, so both sides send their words one flight early. P's share then has four candidates. It commits the top bit of
+each, and Q, which knows the one that applies, extends the result to the wide ring in the same flight.
+
+With `H` the signed sum of the two high fields, and the middle carry taken without the low carry, Requantize is:
+
+```
+is_in_range = [H in {-1, 0}] & [H + middle_carry is even]
+y           = is_in_range * (middle_0 + middle_1 - 2^activation_bits + low_carry) + 2^activation_bits * [H >= 0]
+```
+
+### Chained gates
+
+In a chained Requantize, the middle field's network continues the low carry and ends in the test of `H`. That gives the
+exact condition `is_inside` as the selector, so the out-of-range bit costs two bits. It has two to five levels, and
+two flights more. If the low carry is ready two levels earlier, it is added to the word first, and the selection sends three words instead of four.
+
+### Guard bits
+
+A [generated triple](../docs/internals/generation.md#beaver-triples) gives `x = x_0 + x_1 + m_0 m_1`, with one guard bit `m_i` per side.
+`m_0 m_1` is the carry of `m_0 + m_1`, so Requantize and Truncate take `m_i` as one more bit of their low field. Rings and
+flights stay the same.
+
+That applies to each convolution whose only use is the gate, directly or with multiplier 1 in sums. An output counts as a use.
+A gate takes one guard bit, so all its convolutions' triples are generated as one sum. Every other convolution takes the
+offline product of the table.
+
+### Wide rings
+
+If any ring of a program has more than 32 bits, the servers hold all its shares in 64-bit words, and use the gates of this section in both
+modes. Those take up to 56 bits, and a pair's triples up to 38. Messages and bundles hold only a ring's bits, so the words change no size.
+
+### OTs from a dealer
+
+The servers run the same gates, with the same flights and online bytes. Each expands its choice bits and pads from its seed, and the
+dealer sends one correction per pad bit, which contains a pad bit of the other server. An input's [offset](../docs/internals/protocol.md#convolution) is shared first.

@@ -85,3 +85,19 @@ The CPU is Intel family 6 model 207, and was loaded. Generation is not included;
 - The sum is kept twice while the scan runs. Afterwards it is the last two words of the output share, so that share's checksums cover it.
 - Carry-less multiplication failed to build: Highway's scalar target has none. Horner's rule over the 64 bits needs only a test and an XOR,
   so it is one code path for every target.
+
+## The formulas
+
+`is_in_range` ignores the low field, so at a limit it depends on the masks. `is_at_limit` says that the low field decides:
+
+```
+is_at_limit = [H in {0, 1}] & [c_middle = r_middle]                             with a dealer
+            = [H in {-1, 0}] & [middle_0 + middle_1 = 2^activation_bits - 1]    without
+is_inside   = is_in_range ^ (is_at_limit & low_carry)                           with a dealer, low_carry is !borrow
+```
+
+`is_inside` holds exactly for `0 <= floor(x / 2^shift) < 2^activation_bits`. With both limits, the
+[bit](../docs/internals/protocol.md#the-out-of-range-bit) is its complement. With one, it is the sign of `H`, XOR `is_inside` for one parity of `H`.
+The bit stays XOR-shared. With a dealer, `is_at_limit` is opened like the other bits, and the products are dealt.
+Without one, the products travel in the selection's flights, most on its OTs, and each under a pad bit of its own.
+The adder has the exact bits already.

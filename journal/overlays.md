@@ -76,7 +76,7 @@ Two changes followed. Each by itself was timed only on an overloaded machine, in
 | Also up to four idle associations instead of one | 229, 191 | 421, 419 | 100, 99 |
 
 Rendering and sending occupy an association for longer than the 40 ms after which another one opens, and all but one closed as soon
-as they were idle. With both changes, and those of other modules since, an idle machine [meets the target](../docs/reference/dicom.md#speed).
+as they were idle. With both changes, and those of other modules since, an idle machine [meets the target](#on-an-idle-machine).
 The profile is now flat: JPEG-LS, the kernel, the
 decoder and the gateway's own code each take 11 to 14% of the whole benchmark.
 
@@ -84,3 +84,14 @@ decoder and the gateway's own code each take 11 to 14% of the whole benchmark.
 
 - The first Secondary Capture aborted the gateway at each delivery: DCMTK's string setter refuses the VR US. The cluster test found it.
 - Two consumers in this repository read the report's scores by position. Other programs may too, hence the changelog's entry.
+
+## On an idle machine
+
+`scripts/bench gateway/dicom_syntaxes.py` measures a gateway for each transfer syntax (`--syntaxes`). It sends 2500x2500 16-bit images by
+C-STORE with Poisson arrivals, checks every report against the reference, and prints the times to the response and to the
+report, and the CPU time per scan. Gateway has the times for uncompressed
+images without overlays. The other syntaxes were last [measured on 0.1.0](dicom-figures.md).
+
+With overlays, a gateway on 8 AMD EPYC cores and SQLite holds 20 uncompressed scans/s at 100 ms of CPU time each. From the start of
+the C-STORE to the overlay's arrival, including a two-layer model's evaluation, the median is 0.13 s and p99 0.21 to 0.22 s. These are
+three runs of 900 scans, from before reports needed a query, with `--overlays --syntaxes uncompressed --gateway-cores 8 --duration-s 45`.

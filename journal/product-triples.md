@@ -97,3 +97,33 @@ a real pair aborted at its first attention layer. The unit test and the simulato
 At first only a test of the layout stood for the design review's attack on a digest that serves two Products. `AShiftedKeyRevealsNoActivation` now runs it on the real jobs,
 with the online step in plain arithmetic. One server adds `a_0` to its key, which adds `u a_0` to the first result, and guesses that result from one coefficient of the second digest.
 The test checks that the injected error is that term, and that the guesses are no better than a coin's. With one `u` for both Products, 200 of 200 are right.
+
+## The construction
+
+As of `8d5ae15f`.
+
+| Kind | Exchange | Bits each way in a ring of `k` bits | At 38 bits | Largest ring |
+|---|---|---|---|---|
+| Broadcast | Per digit of a scalar's mask, OTs puncture a tree whose leaves expand to vectors (SoftSpokenOT's VOLE; Roy, 2022) | With digits of `d` bits, about `k^2 / 2d - k / 2` per element and `256 k` per scalar. The vectors' length selects `d`, up to 6 | 105 per element for vectors of 12,544, 168 for 196, and 313 for 49 | 56 |
+| Sum of squares | One OT per bit of a mask (Gilboa, 1999). Each server receives for half of the elements | `(k - 1) (k - 2) / 4` per element | 333 | 56 |
+| Matrix | The [lattice exchange](../docs/internals/generation.md#beaver-triples), with new digests for each head and scan | `matrix_layout.h` | About 3.3 MB per head of 197 tokens, for both products | 38 |
+
+`src/protocol/triples/` has the algebra. The first two run in a bundle's last job, and their OTs count as the order's working memory:
+266 bytes per squared element at 53 bits. Matrix triples run with the convolutions' triples, for three Products at a time.
+
+### Privacy rules
+
+- Each exchange has one message per server, which depends on no received value, and accepts any received bits. A crafted message can make a
+  share of `C` depend on the reader's mask, so shares leave only under masks and nothing checks them.
+- Each tree's generator has its own 64-bit salt. Otherwise one guess of a seed could be tested against all trees: 2^83 work for 10^8 scans of EfficientNet-B0.
+- No digest covers two heads or two Products. A later Product's factor depends on the secret of an earlier one's digest, so a shared digest
+  would let a server that deviates read activations.
+
+The trees assume that AES-128 is a pseudorandom function. These exchanges and their composition are unaudited.
+
+### The overflow proof
+
+Intervals bound `x` and its scale `r` separately. If `r` consists of Splines and sums of `v`, the sum of the squares of `x`, the proof also uses the Euclidean
+norm of `x * r`, which is at most the maximum of `sqrt(v) * |r(v)|` over the public tables. That bounds each element, and by the Cauchy-Schwarz inequality
+each output of the next convolution. In a softmax, `V P` is at most `max|V|` times the sum `s` of the non-negative weights, so its product with
+`r(s)` is at most `max|V|` times the maximum of `s * |r(s)|`. `src/model/norm_bounds.h` has the conditions.

@@ -1,7 +1,7 @@
 # The pair's link on real packets
 
 The shaper sits above TCP, so it hides losses and congestion windows. On 1,500-byte packets with 0.01% loss, a 2 ms queue and
-CUBIC, a pair with dealers refused 60% of 3 scans/s. [Network](../docs/internals/network.md) describes the mechanisms that we kept.
+CUBIC, a pair with dealers refused 60% of 3 scans/s. [The manual](../docs/internals/pipeline.md#the-link) describes the mechanisms that we kept.
 The first design used BBR on four connections, and `e0e9441` has it. [The second](#the-second-design-many-reno-connections) replaced it.
 
 ## Options for the first design

@@ -70,3 +70,24 @@ scans/s, five times the whole fleet's peak load. A live scan's wait for a bundle
 | 27, live reports behind backfill | `test_slow_pacs_with_one_association_gets_each_report_once_and_live_ones_first` |
 | 27, endless retries without an alert | `test_refused_reports_raise_the_alert_and_can_be_listed_retried_and_dropped` |
 | 23, a correction's UID | `test_each_correction_has_a_new_uid_and_names_its_predecessor` |
+
+## The gateway's latency with a backlog
+
+`scripts/bench gateway/backlog.py --spool sqlite|postgresql` sends 20 live scans/s of 2500x2500 16-bit pixels (12.5 MB) to a gateway
+on 8 cores, and checks every result. The model is one linear layer and the link is unshaped. The times include the pair, so
+they bound what the gateway adds.
+
+In the backlog, 1,000 reports are being refused and over 10,000 backfill scans wait. Another 80 backfill scans arrive, end and
+are reported each second. The figures are the ranges of three runs of 15 to 20 s per row, on an otherwise idle 32-vCPU AMD EPYC
+virtual machine. PostgreSQL's primary and its synchronous standby shared that machine's disk. The scans had no overlays, and
+the measured build had neither the access log nor the patient search.
+
+| Spool | Load | C-STORE to report, median ms | p99 ms | Upload to result, median ms | p99 ms |
+|---|---|---|---|---|---|
+| SQLite | Live scans alone | 49 to 55 | 90 to 92 | 57 to 73 | 93 to 102 |
+| SQLite | With the backlog | 63 to 67 | 104 to 129 | 71 to 80 | 105 to 115 |
+| PostgreSQL | Live scans alone | 62 to 77 | 129 to 141 | 65 to 76 | 102 to 115 |
+| PostgreSQL | With the backlog | 90 to 111 | 154 to 166 | 98 to 125 | **235 to 296** |
+
+The target is 200 ms at p99. The last figure misses it. The likely cause is a PostgreSQL checkpoint that ends during that
+row, and stalls the commits of every interface for up to 0.3 s. `scripts/bench gateway/http_interfaces.py` compares the HTTP interfaces.

@@ -181,3 +181,93 @@ priority and before the next priority. Order alone is not enough: late requests 
 | `LateScansWithoutSpareCapacityLeaveSlotsForAStudy`: scans started, of 3 | 0 | 3 |
 
 The price is that one sender's backlog has 18 scans in flight per pair instead of 34, and backfill has 16. Its drain time on real pairs was not measured.
+
+## The policy in full
+
+As of `8d5ae15f`.
+
+1. Every 100 ms, each leader reports its *idle latency* (its fastest scan), its *backlog* (the time that the running
+   scans' remaining bytes will take) and its *penalty* (by how much recent scans lagged).
+2. The client sends the scan to the pair with the lowest sum of the three, to which an empty pool adds 0.1 s. It is connected to 4 random pairs, plus one
+   per 2 open requests, and replaces the costliest one each second. An idle latency or a penalty expires 20 s after
+   its last scan, so a recovered pair is tried again.
+3. The leader admits it by its class, if it has a bundle and memory. Scans that arrive together share a batch of up to
+   `max_batch_scan_count`.
+4. The client starts a second attempt on another pair, with fresh shares and the same version, if a server is silent for
+   0.3 s. It also does if the scan lags by that much, and at its recent speed would miss the target and lose to a new attempt, or if only that pair's shares take over 1 s to arrive. The
+   first result counts. If all pairs are that slow, or none has spare capacity, a lagging scan gets no second attempt.
+5. A client whose scans wait tells the leaders. They offer their spare capacity to one client after another: urgent scans
+   first, then expiring ones, then new ones, then the *backlog of requests*, oldest first, and backfill last. Every fourth offer rotates among the hospitals with
+   late scans, so no flood starves them. Once a version has waited for 1 s behind other versions' scans, their offers pause until it has started one.
+6. A request that would expire goes first. While any is *expiring*, each client with a request past 15 s and half of its deadline
+   starts no newer live scan before it. That makes those hospitals' new scans late. Urgent scans do not wait. A client whose backlog
+   outlasts two deadlines of this, as in a flood, puts its new scans first again until the backlog is gone.
+7. While three or more hospitals have expiring requests, the new live scans of all hospitals wait too, and the pair serves the oldest first. The leader ends
+   this after four times the age of the youngest of those requests, and starts it again only once the backlog is gone. Neither rule
+   holds a request whose deadline is at most 15 s.
+8. Once a client's scans have been late for 15 s outside an outage, and none of them has started for 3 s, the oldest goes before its new scans, as a live scan.
+
+| Class | Scans | Admitted if |
+|---|---|---|
+| Live | Urgent and live scans, until they are late | The hospital has a token and the scan will meet the target, or there is spare capacity |
+| Bulk | Late urgent scans, then late live ones, then backfill | There is spare capacity |
+
+| Term | Meaning |
+|---|---|
+| Target | The model's entry in `model_latency_targets_s`, or else `latency_target_s`. It is at least 1.3 times the idle latency. Give a slow model twice that latency or more, or one scan of a flood leaves no slack for other hospitals' scans of it |
+| Late | Older than the target. While other late scans wait, as soon as it cannot meet the target on spare capacity |
+| Backlog of requests | Live requests that have waited for an outage of all pairs, or for 15 s and two targets. Unless one is expiring or within 15 s of its deadline, they and backfill leave new scans the last 9 bundles, or half of a smaller pool, except for one after a target without any scan |
+| Expiring | Not backfill, older than 15 s, and past half of its deadline, or 85% if it has waited for an outage of all pairs. From 93% it is live again. A gateway's deadline is the request's timeout |
+| Upload window | The unanswered shares that a client may have at one pair: 512 KiB, or 128 KiB for late live scans and backfill, plus what the pair accepted in the last 0.5 s. Of the pairs whose last answer took over 1 s, those bulk scans use at most 4 at a time. A live scan waits for a window rather than use a pair that is 0.3 s slower, unless that window's shares have had no acceptance for 0.5 s. Further scans wait in the client, in their order, and ask for no offer |
+| Token | A hospital has 3 per pair, and each of its live scans uses one. They return at a quarter of the pair's rate, or at an equal part of it if more than 4 hospitals compete. While the pair lacks bundles, its rate is that of its admissions |
+| Spare capacity | The backlog with the new scan is at most half of (target - idle latency), and a busy pair keeps the bundles and memory of 3 scans for live ones, less the scans that it finishes per 100 ms if it runs ten or more |
+
+A client whose scans wait also sends one probe per second. The leader refuses it with the cause, and counts that refusal.
+Without `interleaving`, a pair holds at most three batches, whatever their latency.
+
+### Slow models
+
+Until a pair has measured a version, it takes the idle latency from the version's flights and bytes on the cluster file's link. That gives
+the version's *planned target*. A model whose planned target is at least twice another's is *slower*, and gets what the faster one's live scans leave:
+
+| Resource | The slower model |
+|---|---|
+| Link and workers | Its scans go last, for three times the *excess* of its planned target over `latency_target_s` |
+| Generation | It has one open order. While the faster one's pool is below three quarters, it gets a tenth of the supply's time and runs one scan |
+| Pool | It has its own slots, in the memory that the faster one's leave |
+| Memory | From its second scan and bundle on, it leaves enough for the faster one's pool and two studies |
+
+Timeouts grow with the excess: a server's drain by twice that time, an accepted attempt's by three times, and an activation's wait by ten times.
+A deadline limits only the wait for capacity. For a target above 50 s, also raise the gateway's `http.synchronous_timeout_s`.
+
+### Model updates
+
+| Step | How it yields to scans |
+|---|---|
+| Upload, or a copy between servers | While scans run, a server takes an eighth of `link_rate_mbit_s`. It checks and stores the share on a thread of its own |
+| Prefill | A published version gets a weight mask and 2 bundles, as background traffic, if that leaves the memory for a study |
+| Activation or rollback | The command waits until 7 of 8 pairs have bundles for one study and one second of their load, for at most 30 s, or more. The previous version serves meanwhile, and gives up half of its pool if memory is short. A pair whose follower has lost the share is not waited for after 5 s. A pair whose `memory_limit_mib` cannot hold both weight masks switches unprepared, and its first scans are late |
+
+### Simulated fleet
+
+`build/release/bin/fleet_model_test` runs this policy code for 40 hospitals with studies of 1 to 3 scans, and CI asserts
+its targets. The model has no frames, packets or cores, so its loaded pairs are faster than real ones.
+
+All cases use ResNet-18. These have a fault every 20 s and one rollback, and the times are in seconds:
+
+| Case | Seeds | Without dealers: p99.9 | Slowest | With dealers: p99.9 | Slowest |
+|---|---|---|---|---|---|
+| 64 pairs at 20 scans/s | 20 | 2.60 | 4.15 | 2.08 | 3.35 |
+| The same, round trip of 10 ms | 4 | 1.62 | 2.42 | 1.05 | 2.55 |
+| The same, 80 ms | 4 | 5.58 | 8.25 | 5.30 | 7.12 |
+| 200 Mbit/s, at 8 scans/s without dealers | 4 | 4.00 | 4.88 | 2.73 | 3.62 |
+| 256 pairs at 80 scans/s | 4 | 2.05 | 4.22 | 1.62 | 3.30 |
+
+| Overload | Seeds | Measure | Without dealers | With dealers |
+|---|---|---|---|---|
+| 16 pairs, one hospital floods to 3 times the capacity | 20 | The others' p99, s | 2.40 | 2.20 |
+| | | Results/s against the capacity | 102% | 99% |
+| 64 pairs after a cut of 10 minutes | 20 | Time to drain, s | 143 | 34 |
+| | | p99 of new scans from 15 s on, s | 2.30 | 1.95 |
+| 16 pairs, 3% above the capacity for 10 minutes, no deadline | 4 | Median, s | 2.00 | 2.02 |
+| | | Slowest, s | 171 | 466 |

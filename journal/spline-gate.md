@@ -90,3 +90,29 @@ loaded machine (Intel family 6), so these are upper bounds. An idle pair with 14
 
 A trace shows one cost that the model lacks: the two sides of a large spline send different amounts, such as 32.5 and 24.5 MB, and the link waits for
 the larger. Swapping the sides for half of a tensor would balance them, for one more flight.
+
+## The construction
+
+As of `8d5ae15f`.
+
+A `Spline` is a public piecewise-linear function of `t = floor(x / 2^shift)`, with up to 256 equal segments. Its gate sends only the
+two messages of the other gates, so their privacy argument and tests apply.
+
+1. **Carries**, 1 to 3 levels: XOR shares of the bits of `t` within the table. For a function such as SiLU, which is `max(t, 0)` plus a
+   symmetric part, XOR with the sign mirrors them.
+2. **Look-up.** The late side starts with the one-hot vector of its share of the segment. Each committed bit of the early side conditionally
+   swaps its halves. The bits of the intercept and the slope are then local XORs. An optional level selects among *blocks* of the table, which
+   shortens the vector. A block costs two bits per independent column, so flat parts are cheap. The first level also converts the fraction's bits, and finds the [out-of-range bit](../docs/internals/protocol.md#the-out-of-range-bit).
+3. **Product.** Each bit of the slope multiplies a sum of the fraction's bits, and one condition multiplies `t`. The definition rounds each
+   of these terms, so no truncation follows.
+4. **Extension** of the narrow sums. The intercept's high bits may have a sum of their own. Without it, step 3 uses the output's ring.
+
+A test holds these costs of a SiLU from 35 to 36 bits, with shift 13, a guard bit and 64 segments of 128 values:
+
+| Levels of carries | 3 | 3 | 2 | 1 | 2 | 1 |
+|---|---|---|---|---|---|---|
+| Blocks | 4 | 1 | 1 | 1 | 1 | 1 |
+| Extension | Yes | Yes | Yes | Yes | No | No |
+| Flights that it adds | 7 | 6 | 5 | 4 | 4 | 3 |
+| Bits, both directions | 850 | 961 | 1,044 | 1,599 | 1,882 | 2,437 |
+| OTs | 129 | 121 | 114 | 91 | 112 | 89 |

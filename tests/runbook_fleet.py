@@ -11,9 +11,9 @@ from gateway_client import send_http_request
 
 SECTIONS = {
     section.partition("\n")[0]: "".join(re.findall(r"(?s)```sh\n(.*?)```", section))
-    for page in [*REPOSITORY.glob("docs/guides/operations/*.md"), REPOSITORY / "docs/reference/gateway.md"]
+    for page in REPOSITORY.glob("docs/guides/operations/*.md")
     for section in re.split(r"\n##+ ", page.read_text())[1:]
-    if "```sh" in section and (page.parent.name == "operations" or section.startswith("Start a gateway"))
+    if "```sh" in section
 }
 UNIT = (REPOSITORY / "deploy/systemd/twinfer@.service").read_text().replace("%i", "$SERVICE").replace("/usr/bin/", "")
 # Runs the unit's commands, and stands in for the package's user.

@@ -71,10 +71,9 @@ def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
         set(re.findall(r"(?<![:\w])(?:twinfer|process)_\w+", (PROMETHEUS_FILES / "rules.yml").read_text()))
         <= sample_names
     )
-    reference = REPOSITORY / "docs/reference"
-    manual = "".join((reference / f"{name}.md").read_text() for name in ("monitoring", "gateway", "dicom"))
+    manual = (REPOSITORY / "docs/reference/monitoring.md").read_text()
     names = re.findall(r"# TYPE (?:twinfer_)?(?:gateway_)?(\w+)", pages)
-    assert not [name for name in names if f"`{name}" not in manual.replace("twinfer_gateway_", "")]
+    assert not [name for name in names if f"`{name}" not in manual]
 
 
 def test_prometheus_counts_the_scans_and_answers_every_dashboard_query(cluster, query, run_twinfer, tmp_path):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Exports the networks of the table in docs/reference/models.md to ONNX.
+"""Exports the networks of journal/measured-models.md to ONNX.
 
 Needs torch, torchvision, timm, onnx, onnxruntime and pillow.
 Example: tools/export_test_models.py --scans SCANS --output MODELS

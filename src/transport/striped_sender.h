@@ -3,7 +3,7 @@
 // A connection gets only what its TCP windows transmit at once, so no message waits in the kernel, and a loss delays
 // and slows only one connection. The sender fills one window after the other, from the first connection on, because a
 // window grows only when it is full. On a lossy path it gives each message the next connection instead, and adds parity
-// messages, so the receiver passes everything through a ParityDecoder. See docs/internals/network.md.
+// messages, so the receiver passes everything through a ParityDecoder. See docs/internals/pipeline.md.
 #pragma once
 
 #include <vector>

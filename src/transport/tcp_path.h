@@ -1,4 +1,4 @@
-// The kernel's side of a connection that a StripedSender uses. See docs/internals/network.md.
+// The kernel's side of a connection that a StripedSender uses. See docs/internals/pipeline.md.
 #pragma once
 
 #include <mutex>

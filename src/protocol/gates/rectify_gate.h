@@ -1,4 +1,4 @@
-// y = max(x, 0) in three flights, or two for narrow inputs. docs/internals/gates.md has the derivation.
+// y = max(x, 0) in three flights, or two for narrow inputs. journal/requantize-gate.md has the derivation.
 //
 // Input: additive shares of a signed x modulo 2^input_bits, with |x| < 2^(input_bits - 1). If output_bits >
 // input_bits, the gate is widening and requires |x| <= 2^(input_bits - 2).

@@ -1,4 +1,4 @@
-// y = clamp(floor(x / 2^shift), 0, 2^activation_bits) in three flights. docs/internals/gates.md has the derivation.
+// y = clamp(floor(x / 2^shift), 0, 2^activation_bits) in three flights. journal/requantize-gate.md has the derivation.
 //
 // Input: additive shares of x modulo 2^input_bits. With range_size = 2^(shift + activation_bits), the result is exact
 // for -(2^(input_bits - 1) - 2 * range_size) <= x < 2^(input_bits - 1) - range_size.

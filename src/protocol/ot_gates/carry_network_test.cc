@@ -124,7 +124,7 @@ TEST(CarryNetworkTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
   }
 }
 
-// The table in docs/internals/gates.md.
+// The table in journal/ot-gates.md.
 TEST(CarryNetworkTest, ElevenBitsHaveTheDocumentedCosts) {
   using Costs = std::vector<std::pair<unsigned, unsigned>>;
   const auto list_costs = [](uint64_t ot_price) {

@@ -236,7 +236,7 @@ TEST_F(OtGateExactnessTest, MessagesAndSharesAreEqualForAllInstructionSets) {
   });
 }
 
-// The table in docs/internals/gates.md.
+// The table in journal/ot-gates.md.
 TEST(OtGateCostTest, GatesHaveTheDocumentedCosts) {
   const auto expect_cost = [](const std::shared_ptr<const OtGate>& gate, const std::vector<unsigned>& bits_per_flight,
                               unsigned ot_count, BySide<unsigned> stored_bits) {

@@ -222,7 +222,7 @@ TEST_F(SplineGateTest, EachSmallNegativeSlopeIsExactAtEachFraction) {
   }
 }
 
-// The table in docs/internals/gates.md.
+// The table in journal/spline-gate.md.
 TEST_F(SplineGateTest, EachFormOfASiluIsExactWithItsDocumentedCost) {
   const model::Spline spline = create_silu();
   const SplineGateDescription description(spline, 36, GuardBit::kPresent);

@@ -1,5 +1,5 @@
 // The connections of one session. Control messages have a connection of their own, so they never queue behind frames.
-// A StripedSender spreads the frames over the data connections. See docs/internals/network.md.
+// A StripedSender spreads the frames over the data connections. See docs/internals/pipeline.md.
 #pragma once
 
 #include <memory>
