@@ -78,7 +78,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Repairing model stores, and serving several models](model-replication.md)
 - [Resolving a model name](model-resolution.md)
 - [What a hospital gets for a scan that is out of range](out-of-range-result.md)
-- [Rounding errors put ordinary scans out of range](guard-bits.md)
 - [A heat map below its floor is empty](heat-map-floor.md)
 - [Floating-point, scikit-image and transposed pipelines](floating-point-inputs.md)
 - [No unchecked model reaches hospitals](publication-evidence.md)
@@ -100,7 +99,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Copies in the TLS path](tls-copies.md)
 - [Background traffic](background-traffic.md)
 - [An idle pair's first scan](first-scan.md)
-- [The shaper lost link time on a busy machine](link-shaper.md)
 - [A packet-level link for the benchmarks](packet-link.md)
 - [One bounded cache for large buffers](buffer-cache.md)
 - [Bounding a plan's memory](plan-memory.md)
@@ -202,7 +200,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Measuring the release](final-figures.md)
 - [Running on separate machines](fleet-runs.md)
 - [Release 0.2.0 on separate machines](fleet-release.md)
-- [A fault test that overloaded its fleet](overloaded-fault-test.md)
 - [One pair with dealers in release 0.1.0](dealer-figures.md)
 - [The dealer's gates and their alternatives](gate-figures.md)
 - [The fleet under release 0.1.0](fleet-figures.md)

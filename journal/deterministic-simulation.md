@@ -111,3 +111,45 @@ refuses it. The message targets still reach only about 15 inputs per second.
 A seed whose model exceeds the memory limit skips its rollout or its load, and the servers' own check decides that. An independent reviewer (a model)
 noticed that servers which refuse many models would therefore pass. `simulate` now fails if about 2% of its seeds have such a model. 18 of the first 2,000 do,
 and CI allows no more. Excusing only random models failed: without dealers, the residual model also exceeds a limit of 2 MiB.
+
+## What the simulation covers
+
+As of `8d5ae15f`.
+
+`tests/simulation` runs the production servers, dealers, clients and publisher in one thread, on a seeded clock, network
+and disk. Odd seeds have no dealers, and even seeds have 1 to 3. A seed also selects
+1 to 3 pairs, the model, `scans_per_weight_mask` (1, 2, 3, 9 or 4096), the overlaps, the limits,
+the links' delay and jitter, an activation under load, and up to 6 faults of up to 13 s:
+
+| Target | Faults |
+|---|---|
+| Server | Pause; stalled workers; drain; crash of one or both after a random number of steps |
+| Disk | Lost unsynced writes; an old or empty disk; a full disk; failing syncs; a stall |
+| Network | One-way partition; isolation; connection reset; reordering between connections |
+| Dealer | Crash of one or all; pause; partition from one server; a supply limit |
+| Client | Pause; partition; overload; malformed, unmatched and wrong-role requests |
+
+After the recovery, 5% of the seeds restart the servers with unequal memory limits, timeouts and workers. They activate up to two more
+models, publish inactive versions, with small limits until one is refused, and flood the first model. A drawn model that cannot fit must be refused.
+
+`simulated_register_test` runs concurrent, suspended and killed vendor commands, with power losses, single and simultaneous losses of disks, revocations and new pairs.
+It checks the order of changes, and that one surviving pair serves.
+
+### Failures that need scale
+
+Each has a written scenario in `tests/simulation`. CTest runs it again on a *mutant*: a test executable in which one
+product source is replaced by a copy without one protection. The mutant must violate the promise. The product has no
+switch for this.
+
+| Failure | Scenario | Removed protections |
+|---|---|---|
+| The pool empties | 20 scans/s against a supply of 10: the excess waits and is refused, and no bundle is wasted. A dealer reaches only one server | Refusal at the deadline; the partner's acknowledgement of a bundle; the bundle timeout |
+| A partner pauses with at least 200 tiles in flight | After 3 s the session resumes, with a peak memory of at most 1.25 times the fault-free one. After 20 s it has ended and its memory is free | The silence check; the session timeout; the memory account; matching by tile index |
+| Generation crashes, deviates or falls behind | A crash in every step of generation; a changed OT message; three times the supply, in flat memory (`crash_test.cc`, `generation_test.cc`) | Fresh secrets; the wait for the OT checks; the count of failed checks |
+| A crash in the middle of a batch | A crash after every step of two scans, of either server or both, with each kind of disk loss | The wait for the sync; the catch-up; a fresh mask seed |
+
+Further mutants plant a bug that the checker must find: a reused bundle, share, OT secret or lattice secret, an unchecked OT,
+a forgotten failed check, a share in the clear, a swapped result, a dropped request, mixed versions, an outdated activation,
+and six bugs of the register: half suffices, an accepted value is not adopted, a promise is not synced, a first attempt or a retry
+overtakes a later command, and restarted servers vouch for each other.
+`tests/generation_mutants` does the same for the unit tests of generation.

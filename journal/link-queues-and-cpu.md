@@ -102,7 +102,7 @@ there. Still open:
 ## The two rows at 20 scans/s, each alone on the machine
 
 We suspected that other load had caused these misses, and repeated both rows (commit 752157c, `--seed 1`, 180 s). Neither
-improved. These runs precede the shaper's recovery of lost link time ([Link shaper](link-shaper.md)).
+improved. These runs precede the shaper's recovery of lost link time ([Link shaper](bugs/shaper-loses-link-time.md)).
 
 | | Served; within 3 s, scans/s | Misses | Server; dealer CPU per scan, s | Server cores idle | Pool, early; late | vCPU delay, s |
 |---|---|---|---|---|---|---|

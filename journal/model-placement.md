@@ -55,3 +55,13 @@ would return from a cut between the regions believing that it is alone. And a ga
 
 A start [no longer reads the weights](failures-at-the-peak.md#a-start-with-many-versions).
 The failure of a pair whose leader has another operator is not seen, so only demand replaces it.
+
+## The memory of a placement
+
+| Term | Bytes |
+|---|---|
+| A placed model | Its weights, one weight mask and 3 bundles |
+| A pair's capacity | The lesser of its servers' [memory](../docs/internals/sessions.md#memory), less the stored plans, 3 running scans and one more of the largest model |
+
+A leader tells a client a model's pairs with each answer about that model. The client stays connected to 4 of them, or more under load, for 10
+minutes after its last request. It sends scans and canaries only to those and to pairs that have loaded the version.

@@ -42,7 +42,7 @@ of 0.1.0 it finds all 5 misses on radiographs, and withholds 226 right results o
 
 The seeded test models clamp on purpose, so nearly every test would have compared two empty results, and passed. Those that run through a client now
 declare Clips, and the simulator compares the digest, which covers the logits of its random models too. And in layers of few bits, rounding alone
-reached the limits: see [guard-bits.md](guard-bits.md).
+reached the limits: see [guard-bits.md](bugs/rounding-out-of-range.md).
 
 ## Limits
 

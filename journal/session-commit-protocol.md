@@ -41,3 +41,30 @@ needs only a record count per session.
 - Readiness travels in the heartbeats. In a one-way partition the server that still hears its partner learns from them
   that it is not heard.
 - Data connections have their own keep-alives, since heartbeats on the control connection say nothing about them.
+
+## A session's events and checks
+
+As of `8d5ae15f`.
+
+| Event | Effect |
+|---|---|
+| Partner silent for `partner_silence_timeout_s` | Not ready. The leader refuses unmatched attempts, clients are told, running scans wait |
+| Ledger write fails, or takes more than 1 s | Not ready. The write is retried every 250 ms |
+| Either of these lasts `session_timeout_s` | The session ends |
+| A connection closes, or a message breaks the protocol | The session ends |
+| The partner fails an OT check | The session ends. After [three failures](../docs/guides/operations/failures.md#clear-failed-checks), no new one starts |
+| A data connection is silent for 2 session timeouts, or running scans make no progress for 6 | The session ends |
+| The session ends | Accepted attempts fail and the others are refused. The leader dials again after 50 ms to 1 s, with jitter |
+| SIGTERM | Not ready. The process exits once both servers have answered their accepted attempts, or after `drain_timeout_s`. If a thread is still blocked 4 s later, or 0.5 s after a second signal, it exits with status 1 |
+
+| When | Check |
+|---|---|
+| A share is loaded | Its SHA-256 matches the version id |
+| A weight mask is opened, and its digests are written | The loaded share has its checksum, and both servers have the same SHA-256 digest of `F` |
+| A bundle is generated | The dealer's or the server's expanded weight mask has its checksum, and so have the dealer's tensors or the generator's arrays |
+| A dealer's chunk arrives, or a scan starts | The chunk or the input share has the checksum that its sender computed |
+| A task has consumed a message | The message has the checksum that the partner's task computed |
+| A tensor or a gate's state is last used | It has the checksum of the values as they were written |
+| A scan's range sum joins its output share | It matches a complemented copy that got the same updates |
+| A batch is complete | The prepared weights and the biases have their checksums, and each chunk of its bundles had, after its last use, that of its arrival or of the values that the pair's jobs stored |
+| An output share is sent, and again at the client | It has its checksum |

@@ -41,7 +41,7 @@ late ones expire at 30 s, although the whole deficit is about 25 scans.
 | Weight masks for only the next three orders, instead of the whole pool | Still 23 and 27 expired requests, on a busy machine |
 | A second pair without faults, on an overloaded machine, where each made 2 bundles/s | Still 3 and 4 expired requests. The pools stayed at their reserve for live scans |
 
-At 452c1e0 a run on 18 cores with a warm ccache took 10 min 41 s. The long fault tests have since [run in turn](overloaded-fault-test.md), which adds to that.
+At 452c1e0 a run on 18 cores with a warm ccache took 10 min 41 s. The long fault tests have since [run in turn](bugs/overloaded-fault-test.md), which adds to that.
 
 ## Tests that need a minimum throughput
 

@@ -1,6 +1,6 @@
 # Rounding errors put ordinary scans out of range
 
-**Problem.** We expected the [out-of-range bit](out-of-range-result.md) to be rare, as it is for ResNet-18. But 5 of the compiler's tests lost their scores. A small dense block had about
+**Problem.** We expected the [out-of-range bit](../out-of-range-result.md) to be rare, as it is for ResNet-18. But 5 of the compiler's tests lost their scores. A small dense block had about
 200 clamped activations in *every* scan, and two graphs with a LeakyReLU had 1 to 17. Their scores had been within the tolerance.
 
 **Cause.** Ranges come from float32, and nothing checked them against the integers. A layer that the scores hardly depend on gets 2 or 3 bits, so one step is up to a quarter of its range.
