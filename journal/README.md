@@ -150,6 +150,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [One decision function, and no estimate of a correction](gateway-decisions.md)
 - [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
 - [One queue per destination, for DICOM and HL7](destinations.md)
+- [A study's priority from the PACS](study-priority.md)
 - [Counts by device, and a test for drift](drift.md)
 - [The CPU time of a large image in the gateway](gateway-image-cost.md)
 - [A study that retrieves its images](study-from-pacs.md)

@@ -16,6 +16,6 @@ a note, and the next negative message would lower a true STAT.
 
 **Cost.** After a restore, `copy_orphaned` can name a destination that never got the result.
 
-**Limits.** A view that is corrected only in the PACS still counts, and a result that a restore has lost does not. See `docs/hl7.md`.
+**Limits**, which [a later design](../study-priority.md) has removed. A view that is corrected only in the PACS still counts, and a result that a restore has lost does not. See `docs/hl7.md`.
 
 **Test.** `Hl7CorrectionTest` in `destination_queue_test.cc`.
