@@ -1,10 +1,15 @@
 # Journal
 
 Each entry records one decision or one set of runs: the problem, the options with their numbers, and what failed. An entry
-describes the code of its time. The [manual](../README.md#documentation) describes the present.
+describes the code of its time. The [manual](../README.md#documentation) describes the present, and links to the last sections of some entries for a
+mechanism's formulas and rules.
 
 *The design study* and *a study of 0.1.0* mean prototypes and experiments that preceded the code and are not in this repository.
 *Fault N* is a finding of the review of 0.1.0; [one entry](fault-coverage.md) lists them all.
+
+## Where the time goes
+
+- [Where the fleet's time goes](where-the-fleets-time-goes.md)
 
 ## Without a dealer
 
@@ -194,7 +199,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Privacy review of the carry networks and the OT kernels](carry-privacy-review.md)
 - [Review of the tests that changed for timing and speed](timing-test-review.md)
 
-## Measurements of 0.1.0
+## Measurements of earlier releases
 
 - [The baseline](baseline.md)
 - [Measuring the release](final-figures.md)
@@ -205,9 +210,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The fleet under release 0.1.0](fleet-figures.md)
 - [Faults under release 0.1.0](fault-figures.md)
 - [DICOM speed under release 0.1.0](dicom-figures.md)
+- [What the fixes of 0.2.1 cost](fix-costs.md)
 
 ## Bugs
 
 [`bugs/`](bugs) has one entry per bug, named after its symptom.
-
-- [What the fixes of 0.2.1 cost](fix-costs.md)
