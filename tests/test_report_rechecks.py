@@ -19,7 +19,7 @@ from pydicom import uid
 from small_models import compile_linear_model
 from spool_operations import list_hold_causes, store_scan
 from test_former_requests import DATA_DIRECTORY, MISFILED_SCANS
-from test_gateway_corrections import reject_associations
+from test_gateway_corrections import erase_named_request, reject_associations
 from test_gateway_page import read_texts
 from test_gateway_resends import INELIGIBLE, change_scan
 from test_pacs_overlays import assert_conformance
@@ -186,6 +186,26 @@ def test_whole_study_that_moves_gets_no_note(gateway, keeps_uids):
 def test_image_in_another_series_of_its_study_keeps_its_report(gateway):
     scan = deliver_scan(gateway)
     gateway.pacs.index.replace_instance(scan, change_scan(scan, SeriesInstanceUID=uid.generate_uid()))
+    wait_for_further_rechecks(gateway, scan)
+    assert (list_notes(gateway, scan), "recheck" in find_request(gateway, scan)) == ([], False)
+
+
+@each_kind_of_pacs
+@pytest.mark.parametrize(("view_position", "correction"), [("PA", "LL"), ("FRONTAL", "SWIMMERS")])
+def test_report_of_a_view_that_only_the_pacs_corrects_is_retracted(gateway, obeys_notes, view_position, correction):
+    gateway.pacs.index.obeys_rejection_notes = obeys_notes
+    scan = deliver_scan(gateway, ViewPosition=view_position)
+    gateway.pacs.index.add_instances(change_scan(scan, ViewPosition=correction))
+    assert_retracted_or_alerted(gateway, scan, obeys_notes)
+    wait_for_further_rechecks(gateway, scan)
+    assert_retracted_or_alerted(gateway, scan, obeys_notes)
+    gateway.pacs.index.add_instances(scan)
+    wait_for_recheck(gateway, scan, lambda state: state["alert"] == "report_rejected")
+
+
+@pytest.mark.parametrize("correction", ["AP", "", "UNKNOWN"])
+def test_view_that_the_pacs_does_not_exclude_keeps_its_report(gateway, correction):
+    gateway.pacs.index.add_instances(change_scan(scan := deliver_scan(gateway), ViewPosition=correction))
     wait_for_further_rechecks(gateway, scan)
     assert (list_notes(gateway, scan), "recheck" in find_request(gateway, scan)) == ([], False)
 
@@ -376,6 +396,9 @@ def test_erasure_names_the_delivered_original_of_a_secondary_capture(gateway):
     result = gateway.run_requests_command("erase", "--patient-id", "CAPTURED", "--json")
     assert (json.loads(result.stdout)["orphaned_request_ids"], request_id in result.stderr) == ([request_id], True)
     assert [find_request(gateway, kept_scan)["status"] for kept_scan in (scan, unrelated_scan)] == ["succeeded"] * 2
+    erase_named_request(gateway, request_id)
+    assert not send_command(gateway, "find", patient_id=scan.PatientID)["requests"]
+    assert find_request(gateway, unrelated_scan)["status"] == "succeeded"
 
 
 def test_erasure_rechecks_its_requests_or_says_that_it_could_not(start_gateway):
