@@ -327,3 +327,13 @@ def test_file_that_crashes_the_parser_fails_alone(run_reference, tmp_path):
     assert results["nested"]["status"] == "failed"
     assert results["valid"]["status"] == "succeeded"
     print(results["nested"]["error"])
+
+
+def test_big_endian_pixels_in_a_little_endian_data_set_are_swapped(render_file, render_dataset, tmp_path):
+    expected = render_dataset(create_image_dataset(RAMP, 16))
+    dataset = create_image_dataset(RAMP.byteswap(), 16)
+    dataset.file_meta.TransferSyntaxUID = uid.ImplicitVRLittleEndian
+    contents = write_dataset(dataset, tmp_path / "private").read_bytes()
+    # GE's private transfer syntax has as many bytes as the padded UID that it replaces.
+    (tmp_path / "private").write_bytes(contents.replace(b"1.2.840.10008.1.2\0", b"1.2.840.113619.5.2"))
+    np.testing.assert_array_equal(render_file(tmp_path / "private", RAMP.shape), expected)

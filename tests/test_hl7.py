@@ -357,3 +357,17 @@ def test_tls_verifies_the_receiver_and_a_failure_gets_a_message(run_twinfer, sta
     assert list_observations(message)["121106"][0].startswith("The image was not scored")
     assert (message["OBR.F5"], message["OBR.F25"]) == ("R", "P")
     assert LABEL not in list_observations(message)
+
+
+@pytest.mark.parametrize(
+    ("attributes", "expected"),
+    [
+        ({"AcquisitionDateTime": "20260102030405.5-0500"}, "20260102030405-0500"),
+        ({"AcquisitionDateTime": "20260102030405+0900", "TimezoneOffsetFromUTC": "-0500"}, "20260102030405+0900"),
+        ({"AcquisitionDateTime": "20260102030405", "TimezoneOffsetFromUTC": "-0500"}, "20260102030405-0500"),
+    ],
+)
+def test_observation_time_has_the_offset_of_the_acquisition(gateway, receiver, attributes, expected):
+    scan = create_scan(**attributes)
+    gateway.store_scans([scan])
+    assert receiver.wait_for_message(scan)["OBR.F7"] == expected

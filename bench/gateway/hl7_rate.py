@@ -1,11 +1,14 @@
 """Offers scans at a fixed rate to a gateway whose only destination is an HL7 receiver, with Orthanc as the PACS.
 
+Orthanc answers one query at a time, so --mock-pacs shows the gateway's own limit.
+
 Prints the number of accepted scans without a message in each third of the run, and the time from a scan's turn to its
 message. The images have 32x32 pixels and the model is linear, so the queries and the spool dominate.
 Example: scripts/bench gateway/hl7_rate.py --rate 200 --connections 4
 """
 
 import argparse
+import contextlib
 import os
 import re
 import socketserver
@@ -13,17 +16,19 @@ import tempfile
 import threading
 import time
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+from dicom_sockets import derive_study_uid, start_pacs
 from harness.dicom_files import create_image_dataset, encode_dataset
 from harness.dicom_peers import Orthanc
 from harness.loopback import DIRECT_OPENER
 from harness.polling import wait_until
 from harness.processes import read_cpu_time_s
 from harness.programs import DEFAULT_BINARY
-from local_gateway import compile_model, start_gateway
+from local_gateway import compile_model, format_stage_times, read_stage_totals, start_gateway
 
 ARRIVAL_TIMES: dict[str, float] = {}  # By Patient ID.
 
@@ -66,6 +71,28 @@ def print_figures(start_times: np.ndarray, cpu_time_s: float) -> None:
     print(f"gateway CPU ms per scan: {1000 * cpu_time_s / len(start_times):.2f}")
 
 
+@contextlib.contextmanager
+def start_source_pacs(options: argparse.Namespace, directory: Path, files: list[bytes]) -> Iterator[int]:
+    """Yields the DICOM port of a PACS that has `files`."""
+    if options.mock_pacs:
+        with start_pacs() as pacs:
+            yield pacs.server_address[1]
+        return
+    services = Path(__file__).parents[2].glob("build/services/*/usr/*bin")
+    os.environ["PATH"] = os.pathsep.join([*map(str, services), os.environ["PATH"]])
+    orthanc = Orthanc(directory)
+    with orthanc.run_process(1, SyncStorageArea=False, DicomThreadsCount=options.connections + 2):
+        for contents in files:
+            orthanc.send_request("/instances", contents)
+        yield orthanc.dicom_port
+
+
+def create_file(index: int) -> bytes:
+    pixels = np.random.default_rng(index).integers(0, 256, (32, 32))
+    dataset = create_image_dataset(pixels, 8, PatientID=str(index), StudyInstanceUID=derive_study_uid(str(index)))
+    return encode_dataset(dataset)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
@@ -73,39 +100,30 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--connections", type=int, default=4, help="hl7.max_connection_count")
     parser.add_argument("--gateway-cores", type=int, default=4)
+    parser.add_argument("--mock-pacs", action="store_true", help="instead of Orthanc")
     options = parser.parse_args()
-    services = Path(__file__).parents[2].glob("build/services/*/usr/*bin")
-    os.environ["PATH"] = os.pathsep.join([*map(str, services), os.environ["PATH"]])
-    generator = np.random.default_rng(0)
-    files = [
-        encode_dataset(create_image_dataset(generator.integers(0, 256, (32, 32)), 8, PatientID=str(index)))
-        for index in range(round(options.rate * options.duration_s))
-    ]
+    files = [create_file(index) for index in range(round(options.rate * options.duration_s))]
     with (
         tempfile.TemporaryDirectory() as name,
         socketserver.ThreadingTCPServer(("127.0.0.1", 0), MllpHandler) as server,
+        start_source_pacs(options, Path(name), files) as pacs_port,
     ):
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        orthanc = Orthanc(directory := Path(name))
-        compile_model(options.binary, directory)
-        settings = [f"dicom.reports.address=127.0.0.1:{orthanc.dicom_port}", "dicom.reports.ae_title=ORTHANC"]
+        compile_model(options.binary, directory := Path(name))
+        settings = [f"dicom.reports.address=127.0.0.1:{pacs_port}", "dicom.reports.ae_title=ORTHANC"]
         settings += [
             "dicom.model=linear",
             "dicom.reports.outputs=[]",
             f"hl7.address=127.0.0.1:{server.server_address[1]}",
+            f"hl7.max_connection_count={options.connections}",
         ]
-        settings.append(f"hl7.max_connection_count={options.connections}")
-        with (
-            orthanc.run_process(1, SyncStorageArea=False, DicomThreadsCount=options.connections + 2),
-            start_gateway(options.binary, directory, options.gateway_cores, settings) as cluster,
-        ):
-            for contents in files:
-                orthanc.send_request("/instances", contents)
+        with start_gateway(options.binary, directory, options.gateway_cores, settings) as cluster:
             gateway = cluster.get_node("gateway0")
             start_cpu_time_s = read_cpu_time_s(gateway["pid"])
             start_times = offer_scans(gateway["http_url"], files, options.rate)
             wait_until(lambda: len(ARRIVAL_TIMES) == len(files), timeout_s=600)
             print_figures(start_times, read_cpu_time_s(gateway["pid"]) - start_cpu_time_s)
+            print("accepted,", format_stage_times(read_stage_totals([gateway])))
         server.shutdown()
 
 

@@ -8,6 +8,8 @@ from pathlib import Path
 import numpy as np
 import onnx
 from harness.cluster import Cluster
+from harness.json_lines import Json
+from harness.metrics import read_metrics
 from harness.programs import Program
 from onnx import TensorProto, helper, numpy_helper
 from PIL import Image
@@ -63,6 +65,18 @@ def compile_model(
     flags += ["--input-range", "0,1", "--output-activation", "softmax", "--labels", "normal,bacterial,viral"]
     flags += ["--heat-maps", "--thresholds", "none,0,0"] if has_heat_maps else []
     Program(binary).run_command("model", "compile", directory / "linear.onnx", *flags, *extra_flags)
+
+
+def read_stage_totals(gateways: Sequence[Json]) -> np.ndarray:
+    """Returns the sums and the counts of the times from an acceptance to the result, and to the delivery."""
+    pages = [read_metrics(gateway["metrics_url"]) for gateway in gateways]
+    names = [[f"gateway_{stage}_seconds_{part}" for stage in ("request", "report")] for part in ("sum", "count")]
+    return np.array([[sum(page[name] for page in pages) for name in row] for row in names])
+
+
+def format_stage_times(totals: np.ndarray) -> str:
+    result_ms, delivery_ms = 1000 * totals[0] / totals[1]
+    return f"then {result_ms:.0f} ms to the result, {delivery_ms - result_ms:.0f} ms to the delivery"
 
 
 @contextlib.contextmanager

@@ -30,7 +30,7 @@ from harness.postgres import run_psql, start_postgres
 from harness.processes import read_cpu_time_s
 from harness.programs import DEFAULT_BINARY, Program
 from image_load import SENDERS, ImageLoad, ImageTemplate
-from local_gateway import compile_model, start_gateway
+from local_gateway import compile_model, format_stage_times, read_stage_totals, start_gateway
 
 # More than a gateway's cache of decoded previews holds, and than the senders have in flight.
 TEMPLATE_COUNT = 40
@@ -71,7 +71,7 @@ def read_cpu_times_s(gateways: Sequence[Json]) -> np.ndarray:
 def measure_rate(options: argparse.Namespace, load: ImageLoad, pacs: Pacs, name: str) -> None:
     load.wait_for_results(pacs, len(load.send_image_count(options.sender_count, options.sender_count)))
     load.check_reports(pacs)
-    indexes = itertools.count()
+    indexes, start_totals = itertools.count(), read_stage_totals(load.gateways)
     start_cpu_times_s, start_time_s = read_cpu_times_s(load.gateways), time.monotonic()
 
     def wait_for_turn() -> bool:
@@ -93,7 +93,8 @@ def measure_rate(options: argparse.Namespace, load: ImageLoad, pacs: Pacs, name:
         f"{name}: {image_count / duration_s:.1f} images/s in {duration_s:.1f} s;",
         f"CPU {total_ms:.1f} ms per image ({decoder_ms:.1f} in decoders);",
         f"{total_s / duration_s:.1f} cores (script {script_s / duration_s:.1f});",
-        f"acceptance p50 {median_ms:.0f} ms, p99 {tail_ms:.0f} ms",
+        f"acceptance p50 {median_ms:.0f} ms, p99 {tail_ms:.0f} ms;",
+        format_stage_times(read_stage_totals(load.gateways) - start_totals),
         flush=True,
     )
 
@@ -110,6 +111,7 @@ def start_site(options: argparse.Namespace, directory: Path, url: str) -> Iterat
         settings = [setting for setting in describe_pacs(pacs) if not setting.startswith("dicom.model=")]
         settings += [f"dicom.models={json.dumps(names)}", 'http.administrators=["anonymous"]']
         settings += [f"database_url={url}"] if url else []
+        settings += options.gateway_set
         with start_gateway(options.binary, directory, options.gateway_cores, settings, 0, options.gateways) as cluster:
             gateways = [cluster.get_node(f"gateway{index}") for index in range(options.gateways)]
             for gateway in gateways:
@@ -149,6 +151,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--gateways", type=int, default=1, help="more than one needs PostgreSQL")
     parser.add_argument("--gateway-cores", type=int, default=8, help="for each")
     parser.add_argument("--database-round-trip-ms", type=float, help="selects PostgreSQL with a synchronous standby")
+    parser.add_argument("--gateway-set", action="append", default=[], metavar="KEY=VALUE", help="a further setting")
     parser.add_argument("--shape", type=int, nargs=2, default=[3000, 2500], metavar=("ROWS", "COLUMNS"))
     parser.add_argument("--template-count", type=int, default=TEMPLATE_COUNT, help="distinct pictures")
     parser.add_argument("--sender-count", type=int, default=16)

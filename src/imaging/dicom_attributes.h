@@ -50,7 +50,7 @@ struct DicomAttributes {
   std::string referring_physician_name;
   std::string timezone_offset;
   std::string document_title;    // The code sequence that tells a rejection note from other key object selections.
-  std::string acquisition_time;  // YYYYMMDDHHMMSS, or empty.
+  std::string acquisition_time;  // YYYYMMDDHHMMSS with an optional UTC offset, or empty.
   std::string patient_identity_removed;
   // The instances that a document refers to, separated by backslashes. kAllInstances if they are too many.
   std::string evidence_uids;

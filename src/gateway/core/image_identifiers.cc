@@ -27,6 +27,7 @@ void set_scan_source(const imaging::DicomAttributes& text, wire::ImageIdentifier
   const std::set<std::string_view> views = {"", "AP", "PA", "LL", "RL", "RLD", "LLD", "RLO", "LLO"};
   identifiers.set_view(views.contains(text.view_position) ? text.view_position : "other");
   if (absl::Time time;
+      absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time, &time, nullptr) ||
       absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time + text.timezone_offset, &time, nullptr) ||
       absl::ParseTime("%E4Y%m%d%H%M%S", text.acquisition_time, absl::LocalTimeZone(), &time, nullptr)) {
     identifiers.set_acquisition_time_s(absl::ToUnixSeconds(time));

@@ -92,8 +92,11 @@ std::string format_patient_segment(const imaging::DicomAttributes& image) {
 
 std::string format_observation_time(const imaging::DicomAttributes& image) {
   static const std::regex kOffset("[+-][01][0-9][0-5][0-9]");
-  if (is_hl7_date(image.acquisition_time)) {
-    return image.acquisition_time + (std::regex_match(image.timezone_offset, kOffset) ? image.timezone_offset : "");
+  const std::string time = image.acquisition_time.substr(0, image.acquisition_time.find_first_of("+-"));
+  if (is_hl7_date(time)) {
+    const std::string offset =
+        time == image.acquisition_time ? image.timezone_offset : image.acquisition_time.substr(time.size());
+    return time + (std::regex_match(offset, kOffset) ? offset : "");
   }
   return is_hl7_date(image.study_date) ? image.study_date : "";
 }

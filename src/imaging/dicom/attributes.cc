@@ -25,17 +25,24 @@ std::string read_codes(DcmItem& dataset, const DcmTagKey& sequence) {
   return fmt::to_string(fmt::join(values, "\\"));
 }
 
-// YYYYMMDDHHMMSS, since an archive may rewrite a fraction or a separator. Empty if the image states less.
+// YYYYMMDDHHMMSS, since an archive may rewrite a fraction or a separator, and then the value's UTC offset if it has
+// one. Empty if the image states less.
 std::string read_acquisition_time(DcmItem& dataset) {
   constexpr size_t kDigitCount = 14;
+  constexpr size_t kOffsetLength = 5;
+  std::string time;
   for (std::string value : {get_string(dataset, DCM_AcquisitionDate) + get_string(dataset, DCM_AcquisitionTime),
                             get_string(dataset, DCM_AcquisitionDateTime)}) {
     std::erase_if(value, [](char character) { return character == '.' || character == ':'; });
-    if (value.size() >= kDigitCount && value.find_first_not_of("0123456789") >= kDigitCount) {
-      return value.substr(0, kDigitCount);
+    const size_t digit_count = std::min(value.find_first_not_of("0123456789"), value.size());
+    const std::string offset = value.substr(digit_count);
+    const bool has_offset = offset.size() == kOffsetLength && (offset[0] == '+' || offset[0] == '-') &&
+                            offset.find_first_not_of("0123456789", 1) == std::string::npos;
+    if (digit_count >= kDigitCount && (time.empty() || has_offset)) {
+      time = value.substr(0, kDigitCount) + (has_offset ? offset : "");
     }
   }
-  return "";
+  return time;
 }
 
 std::string read_evidence_uids(DcmItem& dataset) {

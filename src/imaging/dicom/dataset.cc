@@ -156,7 +156,7 @@ Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_co
 
 std::span<const uint16_t> find_file_words(const DcmElement& element, const DcmXfer& syntax) {
   const std::string_view value = find_deferred_value(element).value_or(std::string_view());
-  const bool is_usable = syntax.getByteOrder() == gLocalByteOrder && value.size() % sizeof(uint16_t) == 0 &&
+  const bool is_usable = syntax.getPixelDataByteOrder() == gLocalByteOrder && value.size() % sizeof(uint16_t) == 0 &&
                          std::bit_cast<uintptr_t>(value.data()) % alignof(uint16_t) == 0;
   return {is_usable ? reinterpret_cast<const uint16_t*>(value.data()) : nullptr,
           is_usable ? value.size() / sizeof(uint16_t) : 0};
