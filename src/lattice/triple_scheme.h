@@ -24,6 +24,7 @@
 #include <memory>
 
 #include "base/result.h"
+#include "base/yield_point.h"
 #include "lattice/layout.h"
 #include "lattice/schedule.h"
 
@@ -60,6 +61,7 @@ void visit_steps(const Schedule& schedule, size_t task_index, Message message, c
   for (const Step& step : schedule.get_steps(task)) {
     visit(step, message.first(step.message_byte_count));
     message = message.subspan(step.message_byte_count);
+    yield_to_urgent_tasks();
   }
 }
 

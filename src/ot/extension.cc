@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/yield_point.h"
 #include "ot/message.h"
 
 namespace twinfer::ot {
@@ -128,6 +129,7 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
       }
       expand_group(iteration_index, group_index, trees, &pad_keys[index * parameters_.get_batches_per_group()],
                    batch.value, sink);
+      yield_to_urgent_tasks();
     }
     const Bytes correction_bytes(reinterpret_cast<const uint8_t*>(&corrections[first_index * correction_count]),
                                  group_count * correction_count * sizeof(Block));

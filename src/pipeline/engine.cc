@@ -220,15 +220,16 @@ class Engine::State {
         fail_flow(flow, result.status.get_error());
         return;
       }
+      const Duration busy_time = result.end_time - result.begin_time - result.yielded_time;
       if (flow.job) {
         ++counters_.job_task_count;
-        counters_.job_busy_time += result.end_time - result.begin_time;
+        counters_.job_busy_time += busy_time;
       }
       if (flow.phase_clock) {
         flow.phase_clock->record_result(result.begin_time, result.end_time, now);
       }
       ++counters_.task_count;
-      counters_.busy_time += result.end_time - result.begin_time;
+      counters_.busy_time += busy_time;
       if (node.incoming_message != kNoMessage) {
         counters_.buffered_bytes -= flow.graph->incoming.messages[node.incoming_message].byte_count;
       }

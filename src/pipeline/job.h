@@ -16,7 +16,8 @@ namespace twinfer::pipeline {
 
 using JobTaskIndex = uint32_t;
 
-// One call of Job::run_task() at each role. It should take at most 1 ms, because a scan's task cannot preempt it.
+// One call of Job::run_task() at each role. It should take about 1 ms. The link and the scans' tasks preempt it only
+// where it calls yield_to_urgent_tasks().
 struct JobTask {
   uint32_t stage_index = 0;                // In JobDescription::stage_names.
   uint32_t unit_index = 0;                 // Has a meaning only to the job.

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/yield_point.h"
 #include "ring/elementwise.h"
 
 namespace twinfer::pipeline {
@@ -76,7 +77,9 @@ void TaskRunner::submit_task(uint64_t priority, ScheduledFlow* flow, TileTask ta
     }
     result.begin_time = mailbox->loop->get_time();
     lock.unlock();
+    const Duration initial_yielded_time = get_yielded_time();
     result.status = run_checked_task(std::move(task), result);
+    result.yielded_time = get_yielded_time() - initial_yielded_time;
     lock.lock();
     if (mailbox->runner == nullptr) {
       return;

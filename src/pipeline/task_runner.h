@@ -31,6 +31,7 @@ struct TaskResult {
   uint64_t outgoing_checksum = 0;
   TimePoint begin_time;
   TimePoint end_time;
+  Duration yielded_time{};  // Between the two, its thread ran other tasks for this long.
   std::thread::id worker;
   Status status;
 };

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/yield_point.h"
 
 namespace twinfer::transport {
 namespace {
@@ -19,6 +20,10 @@ constexpr Duration kMaxBacklogDuration = 500us;
 constexpr Duration kStallTimeout = 16ms;
 constexpr Duration kPollInterval = 100us;
 constexpr Duration kMaxIoSurplus = 1ms;
+// A background task runs for at least the first duration between two yields, and a yield starts tasks for the second.
+// The link's pacer leaves 500 us for sending its next frame.
+constexpr Duration kYieldInterval = 200us;
+constexpr Duration kMaxYieldDuration = 1ms;
 
 }  // namespace
 
@@ -121,24 +126,70 @@ void ReactorPool::run_next_task(Thread& self, Lock& lock) {
     task = std::move(compute_tasks_.extract(compute_tasks_.begin()).mapped());
     ++running_compute_task_count_;
   } else {
-    task = std::move(io_tasks_.front());
-    io_tasks_.pop_front();
+    task = take_urgent_task();
   }
   const bool has_backlog = can_start_task() && self.scheduling_time >= backlog_start_time_ + kMaxBacklogDuration;
-  const bool needs_poller = leaves_polling_to_free_worker(self) && poll_state_ == PollState::kNone &&
-                            self.scheduling_time >= get_stall_time(self);
-  Thread* helper = (has_backlog || needs_poller) && sleeping_threads_.size() > 1 ? &pop_sleeping_thread() : nullptr;
-  lock.unlock();
-  if (helper != nullptr) {
-    helper->wakeup.notify_one();
+  unlock_and_wake_helper(lock, has_backlog || needs_poller(self, self.scheduling_time));
+  if (self.runs_background_task) {
+    self.resume_time = self.scheduling_time;
+    run_with_yield_handler([&] { std::exchange(task, nullptr)(); }, [&] { return run_urgent_tasks(self); });
+  } else {
+    std::exchange(task, nullptr)();
   }
-  std::exchange(task, nullptr)();
   const Duration duration = Clock::now() - self.scheduling_time;
   self.io_surplus =
       std::clamp<Duration>(self.io_surplus + (is_compute_task ? -duration : duration), 0s, 2 * kMaxIoSurplus);
   lock.lock();
   self.runs_background_task = false;
   running_compute_task_count_ -= is_compute_task ? 1 : 0;
+}
+
+Task ReactorPool::take_urgent_task() {
+  if (!io_tasks_.empty()) {
+    Task task = std::move(io_tasks_.front());
+    io_tasks_.pop_front();
+    return task;
+  }
+  const auto entry = compute_tasks_.upper_bound(0);
+  return entry == compute_tasks_.end() || entry->first == kBackgroundPriority || is_stopping_
+             ? nullptr
+             : std::move(compute_tasks_.extract(entry).mapped());
+}
+
+Duration ReactorPool::run_urgent_tasks(Thread& self) {
+  const TimePoint start_time = Clock::now();
+  if (start_time < self.resume_time + kYieldInterval) {
+    return Duration::zero();
+  }
+  Lock lock(mutex_);
+  if (poll_state_ == PollState::kNone && start_time >= poll_time_ + kYieldInterval) {
+    poll_sockets(lock, PollState::kNonBlocking);
+  }
+  for (self.resume_time = Clock::now(); self.resume_time < start_time + kMaxYieldDuration;
+       self.resume_time = Clock::now()) {
+    Task task = take_urgent_task();
+    if (task == nullptr) {
+      break;
+    }
+    lock.unlock();
+    std::exchange(task, nullptr)();
+    lock.lock();
+  }
+  // A free thread that saw this thread's poll has gone to sleep.
+  unlock_and_wake_helper(lock, needs_poller(self, self.resume_time));
+  return self.resume_time - start_time;
+}
+
+bool ReactorPool::needs_poller(const Thread& self, TimePoint now) const {
+  return leaves_polling_to_free_worker(self) && poll_state_ == PollState::kNone && now >= get_stall_time(self);
+}
+
+void ReactorPool::unlock_and_wake_helper(Lock& lock, bool needs_helper) {
+  Thread* helper = needs_helper && sleeping_threads_.size() > 1 ? &pop_sleeping_thread() : nullptr;
+  lock.unlock();
+  if (helper != nullptr) {
+    helper->wakeup.notify_one();
+  }
 }
 
 void ReactorPool::poll_sockets(Lock& lock, PollState state) {
@@ -176,7 +227,7 @@ void ReactorPool::monitor_stalls(Thread& self, Lock& lock) {
   }
 }
 
-// Without a free core, a thread in a blocking poll would wake later than the workers poll between their tasks.
+// Without a free core, a thread in a blocking poll would wake later than the workers poll at their yield points.
 bool ReactorPool::leaves_polling_to_free_worker(const Thread& thread) const {
   return thread.runs_background_task && running_compute_task_count_ < worker_count_;
 }

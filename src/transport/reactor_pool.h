@@ -3,6 +3,7 @@
 // Waking a thread costs as much CPU time as a typical task, so a thread that is awake does the work that it creates,
 // and polls the sockets between tasks. Another thread wakes only if a backlog lasts, or if every awake thread is inside
 // a long task. While a worker is free, a background task counts as long from its start. See journal/shared-threads.md.
+// At a background task's yield points, its thread also polls and runs the urgent tasks (base/yield_point.h).
 #pragma once
 
 #include <asio/executor_work_guard.hpp>
@@ -53,6 +54,7 @@ class ReactorPool final : public Executor {
     bool is_sleeping = false;
     bool runs_background_task = false;
     TimePoint scheduling_time;  // When it was last woken or between two tasks.
+    TimePoint resume_time;      // When its background task started or last returned from a yield.
     Duration io_surplus{};      // Its recent time in I/O tasks minus that in compute tasks.
     std::thread handle;
   };
@@ -61,6 +63,12 @@ class ReactorPool final : public Executor {
   bool can_start_compute_task() const;
   bool can_start_task() const { return !io_tasks_.empty() || can_start_compute_task(); }
   void run_next_task(Thread& self, Lock& lock);
+  // The first I/O task, or else the first short compute task, or null.
+  Task take_urgent_task();
+  // The yield handler of a background task, whose worker the compute tasks use.
+  Duration run_urgent_tasks(Thread& self);
+  bool needs_poller(const Thread& self, TimePoint now) const;
+  void unlock_and_wake_helper(Lock& lock, bool needs_helper);
   void poll_sockets(Lock& lock, PollState state);
   void sleep_until_woken(Thread& self, Lock& lock);
   void monitor_stalls(Thread& self, Lock& lock);

@@ -8,6 +8,7 @@
 #include <latch>
 
 #include "base/system_event_loop.h"
+#include "base/yield_point.h"
 
 namespace twinfer::transport {
 namespace {
@@ -76,6 +77,74 @@ TEST(ReactorPoolTest, AFreeWorkerPollsBesideABackgroundTask) {
     release.count_down();
     return is_fast;
   }));
+}
+
+// The only worker is taken, so a compute task can run only inside the background task.
+TEST(ReactorPoolTest, OnlyShortTasksRunAtTheYieldPointsOfABackgroundTask) {
+  constexpr uint64_t kBackgroundPriority = Executor::kBackgroundPriority;
+  std::vector<uint64_t> order;
+  std::atomic<size_t> completed_count = 0;
+  std::latch completed(5);
+  ReactorPool pool(1, 0);
+  pool.submit(kBackgroundPriority, [&] {
+    for (const uint64_t priority : {kBackgroundPriority, uint64_t{0}, uint64_t{2}, uint64_t{1}}) {
+      pool.submit(priority, [&, priority] {
+        std::this_thread::sleep_for(1ms);
+        yield_to_urgent_tasks();  // Must not start the next task.
+        order.push_back(priority);
+        ++completed_count;
+        completed.count_down();
+      });
+    }
+    const Duration initial_yielded_time = get_yielded_time();
+    EXPECT_TRUE(wait_until([&, extra_count = 0]() mutable {
+      yield_to_urgent_tasks();
+      return completed_count >= 2 && ++extra_count > 5;
+    }));
+    EXPECT_THAT(order, ::testing::ElementsAre(1, 2));
+    EXPECT_GE(get_yielded_time() - initial_yielded_time, 2ms);
+    completed.count_down();
+  });
+  completed.wait();
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 2, 0, kBackgroundPriority));
+}
+
+// After the stall timeout another thread takes over, so one trial suffices.
+TEST(ReactorPoolTest, ABackgroundTasksThreadPollsAtItsYieldPoints) {
+  EXPECT_TRUE(wait_until([] {
+    std::atomic<std::thread::id> io_thread;
+    std::promise<bool> is_same_thread;
+    ReactorPool pool(1, 0);
+    pool.submit(Executor::kBackgroundPriority, [&] {
+      pool.submit_io_task_after(1ms, [&] { io_thread = std::this_thread::get_id(); });
+      while (io_thread.load() == std::thread::id()) {
+        yield_to_urgent_tasks();
+      }
+      is_same_thread.set_value(io_thread.load() == std::this_thread::get_id());
+    });
+    return is_same_thread.get_future().get();
+  }));
+}
+
+TEST(ReactorPoolTest, AnEndlessBacklogDoesNotStarveAYieldingTask) {
+  std::atomic<bool> is_finished = false;
+  std::function<void()> submit_task;
+  ReactorPool pool(1, 0);
+  submit_task = [&] {
+    if (!is_finished) {
+      pool.submit(1, submit_task);
+    }
+  };
+  pool.submit(Executor::kBackgroundPriority, [&] {
+    submit_task();
+    for (int index = 0; index < 10; ++index) {
+      std::this_thread::sleep_for(1ms);
+      yield_to_urgent_tasks();
+    }
+    is_finished = true;
+  });
+  EXPECT_TRUE(wait_until([&] { return is_finished.load(); }));
+  is_finished = true;
 }
 
 TEST(ReactorPoolTest, AnEndlessIoBacklogDoesNotStarveComputeTasks) {
