@@ -377,8 +377,9 @@ def test_plan_follows_the_link_the_rate_and_the_declared_cost(run_twinfer, write
 
 def test_inspect_and_plan_state_the_traffic_that_a_pair_without_dealers_sends(run_twinfer, start_cluster, write_model):
     model = write_model("residual", 1)
-    cost = json.loads(run_twinfer("model", "inspect", model, "--json").stdout)["two_party"]
-    plan = json.loads(run_twinfer("plan", model, "--json", "--peak-rate", 100, "--scans-per-day", 1e9).stdout)
+    flags = ["--json", "--lpn-table-mib", 32]
+    cost = json.loads(run_twinfer("model", "inspect", model, *flags).stdout)["two_party"]
+    plan = json.loads(run_twinfer("plan", model, *flags, "--peak-rate", 100, "--scans-per-day", 1e9).stdout)
     bytes_per_scan = cost["online_bytes_per_scan"] + cost["offline_bytes_per_scan"] + cost["weight_mask_bytes"] / 4096
     assert plan["two_party"]["peer_gb_per_day"] == pytest.approx(2 * bytes_per_scan)
     assert plan["two_party"]["min_pair_count"] >= plan["min_pair_count"]
@@ -415,6 +416,19 @@ def test_a_pair_with_a_small_lpn_table_is_exact(run_twinfer, start_cluster, writ
         assert f"generates OTs with {set_name}" in (cluster.directory / "nodes/pair0-party0/log").read_text()
         served = run_twinfer("infer", scan, "--cluster", cluster.file, "--model", "residual", "--json").stdout
     assert parse_logits(served) == parse_logits(run_twinfer("reference", model, scan, "--json").stdout)
+
+
+@pytest.mark.parametrize(("bandwidth_mbit_s", "table_mib", "set_name"), [(50, 32, "b12"), (1000, 4, "b9")])
+def test_the_plan_predicts_the_lpn_table_that_a_pair_chooses(
+    run_twinfer, start_cluster, write_model, bandwidth_mbit_s, table_mib, set_name
+):
+    flags = ["--json", "--peak-rate", 1, "--server-cores", 1, "--bandwidth-mbit-s", bandwidth_mbit_s]
+    for instruction_set in ("avx2", "avx512"):
+        plan = run_twinfer("plan", write_model("residual", 1), *flags, "--instruction-set", instruction_set)
+        assert json.loads(plan.stdout)["two_party"]["lpn_table_mib"] == table_mib
+    settings = ["worker_thread_count=1", f"link_rate_mbit_s={bandwidth_mbit_s}"]
+    with start_cluster(round_trip_ms=0, server_set=settings) as cluster:
+        assert f"generates OTs with ferret_{set_name}" in (cluster.directory / "nodes/pair0-party0/log").read_text()
 
 
 def test_a_model_that_exceeds_the_memory_limit_is_refused_with_a_limit_that_serves_it(

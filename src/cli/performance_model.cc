@@ -5,6 +5,7 @@
 
 #include "admission/parameters.h"
 #include "config/node_config.h"
+#include "ot/parameter_choice.h"
 
 namespace twinfer::cli {
 namespace {
@@ -70,6 +71,12 @@ ScanCost::ScanCost(const supply::SuppliedModel& model) : Cost(model.served->plan
   generation_bytes = model.generation == nullptr ? 0 : model.cost.bundle_transfer_bytes;
 }
 
+const ot::Parameters& select_ot_parameters(const Hardware& hardware) {
+  return hardware.lpn_table_mib > 0
+             ? *ot::find_published_parameters(hardware.lpn_table_mib)
+             : ot::choose_parameters({hardware.has_avx512(), hardware.server_core_count, hardware.bandwidth_mbit_s});
+}
+
 void add_hardware_options(CLI::App& command, Hardware& hardware) {
   const auto add_number = [&](const char* name, auto& value, double minimum, double maximum, const char* help) {
     command.add_option(name, value, help)->check(CLI::Range(minimum, maximum).description(""))->capture_default_str();
@@ -85,12 +92,16 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
   add_number("--server-cores", hardware.server_core_count, 1, 1024, "Cores of each server");
   add_number("--dealer-cores", hardware.dealer_core_count, 1, 1024, "Cores of each dealer");
   add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 3");
-  add_number("--ot-ns", hardware.ot_ns, 0, 1e4, "CPU time of one OT without dealers; the default suits an AMD Zen 3");
+  add_number("--ot-ns", hardware.ot_ns, 0, 1e4,
+             "CPU time of one OT without dealers (default: by the table and the instruction set)");
+  command.add_option("--instruction-set", hardware.instruction_set, "Of the servers; avx512 includes VAES")
+      ->check(CLI::IsMember({"avx2", "avx512"}))
+      ->capture_default_str();
   add_number("--scans-per-weight-mask", hardware.scans_per_weight_mask, 1, 1 << 30, "The servers' setting");
   command
-      .add_option("--lpn-table-mib", hardware.lpn_table_mib, "Of the LPN parameter set that the servers have chosen")
-      ->check(CLI::IsMember({4, 8, 16, 32}))
-      ->capture_default_str();
+      .add_option("--lpn-table-mib", hardware.lpn_table_mib,
+                  "The servers' setting (default: the table that they choose)")
+      ->check(CLI::IsMember({4, 8, 16, 32}));
 }
 
 double get_peer_bytes_per_scan(const ScanCost& cost, const Hardware& hardware) {
@@ -104,7 +115,9 @@ double predict_server_cpu_s(const ScanCost& cost, const Hardware& hardware) {
   const double byte_count = 2 * get_peer_bytes_per_scan(cost, hardware) + cost.dealer_bytes / 2.0;
   const double triple_s =
       cost.generation_bytes == 0 ? 0 : kGenerationSecondsPerMultiplication * cost.multiplication_count;
-  const double ot_s = hardware.ot_ns / 1e9 * (cost.ot_counts[0] + cost.ot_counts[1]);
+  const double ot_ns =
+      hardware.ot_ns.value_or(ot::get_typical_ot_ns(select_ot_parameters(hardware), hardware.has_avx512()));
+  const double ot_s = ot_ns / 1e9 * (cost.ot_counts[0] + cost.ot_counts[1]);
   return ot_s + (triple_s + kServerSecondsPerMultiplication * cost.multiplication_count +
                  kServerSecondsPerByte * byte_count + kServerSecondsPerFlight * cost.flight_count) /
                     hardware.core_speed;

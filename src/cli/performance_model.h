@@ -2,6 +2,8 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <optional>
+#include <string>
 
 #include "supply/supplied_model.h"
 
@@ -18,10 +20,16 @@ struct Hardware {
   double dealer_bandwidth_mbit_s = 10000;  // What one dealer sends, and what one server receives from all dealers.
   double server_bandwidth_mbit_s = 25000;  // What one server receives from its partner and its dealers together.
   double core_speed = 1;                   // Relative to the core on which the constants were measured.
-  double ot_ns = 15;  // Of each server. Depends on the L3 cache more than on `core_speed`, which does not scale it.
+  std::string instruction_set = "avx2";    // Of the servers.
+  // Of each server. Depends on the L3 cache more than on `core_speed`, which does not scale it.
+  std::optional<double> ot_ns;
   size_t scans_per_weight_mask = 4096;
-  size_t lpn_table_mib = 32;
+  size_t lpn_table_mib = 0;  // 0 stands for the servers' own choice.
+
+  bool has_avx512() const { return instruction_set == "avx512"; }
 };
+
+const ot::Parameters& select_ot_parameters(const Hardware& hardware);
 
 // One scan's work: online, and for its part of the supply.
 struct ScanCost : protocol::Cost {

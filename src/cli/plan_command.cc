@@ -121,6 +121,8 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
                    {"dealer_cpu_s_per_scan", predict_dealer_cpu_s(cost, hardware)},
                    {"dealer_memory_limit_mib", round_up_to_mib(dealer_memory_bytes)},
                    {"dealer_gb_per_day", dealer_gb_per_day}});
+  } else {
+    fields["lpn_table_mib"] = select_ot_parameters(hardware).get_table_mib();
   }
   const size_t dealer_count = fields.value("dealer_count", size_t{0});
   const size_t core_count = 2 * pair_count * hardware.server_core_count + dealer_count * hardware.dealer_core_count;
@@ -152,7 +154,6 @@ Json plan_gateway(const model::Manifest& manifest, const PlanOptions& options) {
           {"spool_limit_mib", round_up_to_mib(outage_scan_count * work_bytes / (live_fraction * kOneSenderShare))}};
 }
 
-// A plan with dealers has every key of one without.
 void print_comparison(const Json& without_dealers, const Json& with_dealers) {
   const auto print_row = [](std::string_view key, std::string_view left, std::string_view right) {
     fmt::print("{:<28} {:>16} {:>16}\n", key, left, right);
@@ -161,8 +162,12 @@ void print_comparison(const Json& without_dealers, const Json& with_dealers) {
     return value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : value.is_null() ? "-" : value.dump();
   };
   print_row("", "Without dealers", "With dealers");
-  for (const auto& field : with_dealers.items()) {
-    print_row(field.key(), format_value(without_dealers.value(field.key(), Json())), format_value(field.value()));
+  Json fields = with_dealers;
+  fields.update(without_dealers);
+  fields.erase("error");
+  for (const auto& field : fields.items()) {
+    print_row(field.key(), format_value(without_dealers.value(field.key(), Json())),
+              format_value(with_dealers.value(field.key(), Json())));
   }
   if (without_dealers.contains("error")) {
     fmt::print("\nWithout dealers, {}\n", without_dealers["error"].get<std::string>());

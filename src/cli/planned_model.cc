@@ -16,7 +16,7 @@ Result<std::shared_ptr<const supply::SuppliedModel>> create_planned_model(const 
   const LinkProfile link =
       config::create_link_profile(hardware.round_trip_ms, hardware.bandwidth_mbit_s, hardware.latency_target_s);
   TWINFER_ASSIGN_OR_RETURN(auto served, model_store::create_served_model(std::move(share), mode, {.link = link}));
-  return supply::create_supplied_model(std::move(served), {}, {ot::find_published_parameters(hardware.lpn_table_mib)},
+  return supply::create_supplied_model(std::move(served), {}, {&select_ot_parameters(hardware)},
                                        hardware.server_core_count);
 }
 

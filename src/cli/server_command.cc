@@ -14,13 +14,13 @@ namespace twinfer::cli {
 namespace {
 
 size_t choose_lpn_table_mib(const config::ServerConfig& config, size_t worker_count) {
-  const size_t core_count = std::min(worker_count, get_available_core_count());
-  const std::vector<double> ot_times_ns = ot::measure_ot_times(core_count);
-  const double link_mbit_s =
-      config.link_rate_mbit_s > 0 ? config.link_rate_mbit_s : config.node.cluster.link.bandwidth_mbit_s;
-  const ot::Parameters& parameters = ot::choose_parameters(ot_times_ns, core_count, link_mbit_s);
-  spdlog::info("an OT takes {:.1f} ns with LPN tables of 32, 16, 8 and 4 MiB; {} cores and {} Mbit/s ask for {} MiB",
-               fmt::join(ot_times_ns, ", "), core_count, link_mbit_s, parameters.get_table_mib());
+  const ot::ServerHardware hardware{
+      .has_avx512 = ot::has_avx512_kernels(),
+      .core_count = std::min(worker_count, get_available_core_count()),
+      .link_mbit_s = config.link_rate_mbit_s > 0 ? config.link_rate_mbit_s : config.node.cluster.link.bandwidth_mbit_s};
+  const ot::Parameters& parameters = ot::choose_parameters(hardware);
+  spdlog::info("{} cores {} AVX-512 and {} Mbit/s ask for an LPN table of {} MiB", hardware.core_count,
+               hardware.has_avx512 ? "with" : "without", hardware.link_mbit_s, parameters.get_table_mib());
   return parameters.get_table_mib();
 }
 

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "ot/known_answer.h"
-#include "ot/parameter_choice.h"
 #include "ring/instruction_set.h"
 
 namespace twinfer::ot {
@@ -79,23 +78,12 @@ void measure_extension(benchmark::State& state) {
                                    benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
-// What a server measures when it starts. The argument is its number of workers.
-void measure_start(benchmark::State& state) {
-  while (state.KeepRunning()) {
-    const std::vector<double> times_ns = measure_ot_times(state.range(0));
-    for (size_t index = 0; index < times_ns.size(); ++index) {
-      state.counters[std::string(list_published_parameters()[index].name)] = times_ns[index];
-    }
-  }
-}
-
 const bool kIsRestricted = [] {
   TWINFER_CHECK(ring::restrict_instruction_set_from_environment().is_ok());
   return true;
 }();
 
 BENCHMARK(measure_bootstrap)->DenseRange(0, 3)->Unit(benchmark::kMillisecond);
-BENCHMARK(measure_start)->Arg(4)->Arg(14)->Iterations(1)->Unit(benchmark::kMillisecond);
 BENCHMARK(measure_extension)
     ->ArgsProduct({{0, 1, 2, 3}, {1}, {1, 4}})
     ->ArgsProduct({{0, 1, 2, 3}, {2}, {14}})

@@ -502,7 +502,8 @@ void expand_group(const TreeGroup& trees, const RowGroup& rows, const PadOutput*
 }
 
 template <size_t kLaneCount, typename Vector = BlockVector<kLaneCount>>
-constexpr Kernels kKernels{.generate_blocks = generate_blocks<Vector>,
+constexpr Kernels kKernels{.lane_count = kLaneCount,
+                           .generate_blocks = generate_blocks<Vector>,
                            .sum_products = sum_products<Vector>,
                            .expand_group = expand_group<Vector>,
                            .sum_syndromes = sum_syndromes<Vector>};

@@ -94,6 +94,7 @@ struct PadOutput {
 };
 
 struct Kernels {
+  size_t lane_count;  // Blocks per vector.
   void (*generate_blocks)(const KeyStream& stream, std::span<Block> output);
   // The sum of left[i] * right[i] in GF(2^128).
   Block (*sum_products)(std::span<const Block> left, std::span<const Block> right);

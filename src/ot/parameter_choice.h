@@ -2,18 +2,24 @@
 // of it stays in the cache, and costs traffic. See journal/lpn-set-choice.md.
 #pragma once
 
-#include <vector>
-
 #include "ot/parameters.h"
 
 namespace twinfer::ot {
 
-// The CPU time of one OT at this machine, in nanoseconds, for each of list_published_parameters(). Runs `thread_count`
-// threads for some tens of milliseconds, and takes less memory than the bases of a session with the largest set.
-std::vector<double> measure_ot_times(size_t thread_count);
+struct ServerHardware {
+  bool has_avx512 = false;  // With VAES.
+  size_t core_count = 1;
+  double link_mbit_s = 1000;  // Positive.
+};
+
+// Whether the OT kernels of this process use AVX-512.
+bool has_avx512_kernels();
+
+// A saturated server's CPU time per OT, with storing and using its pads, on a host whose other cores are busy: an AMD
+// Zen 5 with AVX-512, and a Zen 3 without. `parameters` is one of list_published_parameters().
+double get_typical_ot_ns(const Parameters& parameters, bool has_avx512);
 
 // The largest table whose predicted rate is within 5% of the best.
-// `ot_times_ns` is a result of measure_ot_times(). `link_mbit_s` is positive.
-const Parameters& choose_parameters(std::span<const double> ot_times_ns, size_t core_count, double link_mbit_s);
+const Parameters& choose_parameters(const ServerHardware& hardware);
 
 }  // namespace twinfer::ot

@@ -5,31 +5,40 @@
 namespace twinfer::ot {
 namespace {
 
+size_t choose_table_mib(bool has_avx512, size_t core_count, double link_mbit_s) {
+  return choose_parameters({has_avx512, core_count, link_mbit_s}).get_table_mib();
+}
+
+// The saturated pairs of journal/lpn-set-choice.md.
+TEST(ParameterChoiceTest, TheMeasuredPairsGetTheirFastestTable) {
+  EXPECT_EQ(choose_table_mib(false, 4, 1000), 4);
+  EXPECT_EQ(choose_table_mib(false, 14, 5000), 4);
+  EXPECT_EQ(choose_table_mib(true, 4, 1000), 8);
+}
+
 TEST(ParameterChoiceTest, TheTableShrinksOnlyWhileTheCoresLimitTheServer) {
-  constexpr std::array kTimesNs{10.0, 7.5, 5.0, 4.0};
-  const auto choose_name = [&](size_t core_count, double link_mbit_s) {
-    return choose_parameters(kTimesNs, core_count, link_mbit_s).name;
-  };
-  EXPECT_EQ(choose_name(4, 100), "ferret_b12");
-  EXPECT_EQ(choose_name(8, 1000), "ferret_b12");
-  EXPECT_EQ(choose_name(4, 1000), "ferret_b12");
-  EXPECT_EQ(choose_name(14, 5000), "ferret_b11");
-  EXPECT_EQ(choose_name(3, 1000), "ferret_b11");
-  EXPECT_EQ(choose_name(10, 5000), "ferret_b10");
-  EXPECT_EQ(choose_name(4, 10000), "ferret_b9");
+  for (const bool has_avx512 : {false, true}) {
+    std::vector<size_t> tables_mib;
+    for (double link_mbit_s = 100; link_mbit_s < 10'000; link_mbit_s *= 1.05) {
+      tables_mib.push_back(choose_table_mib(has_avx512, 4, link_mbit_s));
+      EXPECT_EQ(choose_table_mib(has_avx512, 16, 4 * link_mbit_s), tables_mib.back());
+    }
+    tables_mib.erase(std::unique(tables_mib.begin(), tables_mib.end()), tables_mib.end());
+    EXPECT_THAT(tables_mib, ::testing::ElementsAre(32, 16, 8, 4));
+  }
 }
 
-TEST(ParameterChoiceTest, ALargeCacheKeepsTheSetWithTheLeastTraffic) {
-  EXPECT_EQ(choose_parameters(std::array{4.0, 4.0, 4.1, 4.2}, 4, 10000).name, "ferret_b12");
-}
-
+// With 8 MiB the cores allow one OT per 3.79 ns. With 4 MiB the link allows one per 3.75 ns, and then one per 3.48 ns.
 TEST(ParameterChoiceTest, AnAlmostEqualRateTakesTheSetWithLessTraffic) {
-  EXPECT_EQ(choose_parameters(std::array{30.0, 20.0, 10.8, 10.0}, 4, 10000).name, "ferret_b10");
-  EXPECT_EQ(choose_parameters(std::array{30.0, 20.0, 11.2, 10.0}, 4, 10000).name, "ferret_b9");
+  EXPECT_EQ(choose_table_mib(true, 4, 1300), 8);
+  EXPECT_EQ(choose_table_mib(true, 4, 1400), 4);
 }
 
 TEST(ParameterChoiceTest, EverySetHasATime) {
-  EXPECT_THAT(measure_ot_times(2), ::testing::AllOf(::testing::SizeIs(4), ::testing::Each(::testing::Gt(0))));
+  for (const Parameters& parameters : list_published_parameters()) {
+    EXPECT_GT(get_typical_ot_ns(parameters, true), 0);
+    EXPECT_GT(get_typical_ot_ns(parameters, false), get_typical_ot_ns(parameters, true));
+  }
 }
 
 }  // namespace
