@@ -4,6 +4,8 @@ import datetime
 
 import pytest
 from conftest import wait_until
+from gateway_client import Gateway
+from harness.dicom_peers import Orthanc
 from hl7_receiver import Hl7Receiver, list_observations, validate_message
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
@@ -11,6 +13,7 @@ from spool_operations import SKIPPED, end_restore, refuse_all_reports, run_spool
 from test_gateway_corrections import create_note, run_command, send_note
 from test_gateway_resends import change_scan
 from test_hl7 import list_settings, model, wait_for_status
+from test_orthanc_corrections import Site as OrthancSite
 from test_spool_disk import stop_gateway
 from test_spool_restore import back_up_spool, restore_spool
 
@@ -177,6 +180,33 @@ def test_release_without_the_query_confirms_no_other_result_but_its_own(site):
     assert release_image(site.create_image("negative")) == ">=R"
     assert release_image(site.create_image("positive")) == "S"
     assert site.send_retake() == "S"
+
+
+def test_view_that_only_orthanc_corrects_loses_its_priority_and_its_report(run_twinfer, start_cluster, tmp_path, model):
+    orthanc, receiver = Orthanc(tmp_path), Hl7Receiver()
+    keys = [f"address=127.0.0.1:{orthanc.dicom_port}", "ae_title=ORTHANC", "recheck_interval_s=1"]
+    settings = [*(f"dicom.reports.{key}" for key in keys), *list_settings(receiver, model[1])]
+    with (
+        start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
+        orthanc.run_process(cluster.get_node("gateway0")["dicom_port"], OverwriteInstances=True),
+        receiver.run_server(),
+    ):
+        cluster.publish_model(model[0])
+        site, positive = OrthancSite(Gateway(cluster), orthanc), create_scan(model[2])
+
+        def send_image(scan):
+            site.archive_instance(scan)
+            site.send_to_gateway(scan)
+            return receiver.wait_for_message(scan)["OBR.F5"]
+
+        assert send_image(positive) == "S"
+        orthanc.wait_for_report(positive)
+        assert send_image(create_scan(model[3], StudyInstanceUID=positive.StudyInstanceUID)) == "S"
+        site.archive_instance(change_scan(positive, ViewPosition="LL"))
+        assert send_image(create_scan(model[3], StudyInstanceUID=positive.StudyInstanceUID)) == "R"
+        wait_until(lambda: "KO" in site.list_modalities(positive.PatientID), 120)
+        (alert,) = site.gateway.send_request("/v1/reports/misfiled").json["reports"]
+        assert (alert["sop_instance_uid"], alert["recheck"]["alert"]) == (positive.SOPInstanceUID, "image_absent")
 
 
 def test_lost_result_lets_no_message_lower_the_priority(private_site):

@@ -240,6 +240,15 @@ def test_copy_that_lacks_no_commit_holds_no_new_report(gateway):
         gateway.cluster.kill_node("gateway0")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy over the files also changes only their ctime")
+def test_permission_change_holds_no_report(gateway):
+    gateway.store_scans([create_scan()])
+    stop_gateway(gateway)
+    subprocess.run(["chmod", "-R", "g+rw", gateway.data_directory], check=True)
+    gateway.cluster.restart_node("gateway0")
+    assert list_hold_causes(gateway) == []
+
+
 def set_access_log_file(gateway, path):
     stop_gateway(gateway)
     gateway.config_file.write_text(f"access_log_file = '{path}'\n{gateway.config_file.read_text()}")
