@@ -156,6 +156,7 @@ mechanism's formulas and rules.
 - [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
 - [One queue per destination, for DICOM and HL7](destinations.md)
 - [A study's priority from the PACS](study-priority.md)
+- [Audit of the closed list of wrong answers](wrong-answer-audit.md)
 - [Counts by device, and a test for drift](drift.md)
 - [The CPU time of a large image in the gateway](gateway-image-cost.md)
 - [A study that retrieves its images](study-from-pacs.md)

@@ -46,5 +46,5 @@ statistics' field would not do: it has `other` for both `FRONTAL` and `SWIMMERS`
 
 ## Tests
 
-On the former build, 12 of the 14 cases of `tests/test_hl7_priority.py` fail, and the other two are its controls. `PriorityOmitsAnOrphanedRequest` asserted the stale mark. Its
+On the former build, 12 of the first 14 cases of `tests/test_hl7_priority.py` fail, and the other two are its controls. The four retractions of a corrected view fail there too. `PriorityOmitsAnOrphanedRequest` asserted the stale mark. Its
 replacements change the image in the PACS, and expect the priority to follow without a recheck, in both directions.

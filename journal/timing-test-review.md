@@ -65,5 +65,5 @@ Names omit `test_`, and long ones are shortened.
 
 ## Afterwards
 
-The developers applied the remedies for objections 1 to 3. The planner's test now also pins its defaults to a measurement. The two expected failures are open. The reviewer has not seen these changes, nor the removal of the
+The developers applied the remedies for objections 1 to 3. The planner's test now also pins its defaults to a measurement. The two expected failures [exist now](wrong-answer-audit.md#two-limits-that-got-an-expected-failure). The reviewer has not seen these changes, nor the removal of the
 summaries' tests with [that output](destinations.md#summaries).

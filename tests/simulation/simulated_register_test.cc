@@ -96,9 +96,11 @@ class RegisterSimulation : LifecycleCluster {
       EXPECT_TRUE(is_serving(index, *active));
       EXPECT_EQ(check_access(index, hospital_name).is_ok(), pair_count_ > 1);
     }
+    event_counts_["surviving_pair"] += size_t{pair_count_ > 1};
   }
 
   size_t get_confirmed_count() const { return history_.get_confirmed_count(); }
+  const std::map<std::string, size_t>& get_event_counts() const { return event_counts_; }
 
  private:
   struct Command {
@@ -180,6 +182,8 @@ class RegisterSimulation : LifecycleCluster {
         generator_.draw_event(8)
             ? Operation::kRetirement
             : generator_.draw_element({Operation::kActivation, Operation::kRestriction, Operation::kRenewal});
+    event_counts_["concurrent_command"] += size_t{!commands_.empty()};
+    event_counts_["restriction"] += size_t{operation == Operation::kRestriction};
     const Command& command = start_command(operation, *versions_[generator_.draw_index(versions_.size())],
                                            has_new_pair_ && generator_.draw_event(50) ? pair_count_ - 1 : pair_count_,
                                            generator_.draw_index(1'000'000'000));
@@ -210,6 +214,7 @@ class RegisterSimulation : LifecycleCluster {
       loop_.post_after(generator_.draw_duration(1s),
                        command->lifetime.bind_callback([command] { command->loop.set_paused(false); }));
     } else if (event_index < 14) {
+      ++event_counts_["killed_command"];
       commands_.erase(command);
     } else if (event_index < 17) {
       const auto set_partitioned = [this, name = command->identity.name, server_index](bool is_partitioned) {
@@ -234,6 +239,7 @@ class RegisterSimulation : LifecycleCluster {
     } else if (event_index == 1 && pair_count_ > 1 && 2 * pair_count_ < server_count_) {
       add_pair();
     } else {
+      ++event_counts_["lost_disk"];
       // With a single pair, no server could copy the shares again.
       const size_t index = generator_.draw_index(2 * pair_count_);
       std::erase_if(disks_[index]->durable_files,
@@ -259,6 +265,7 @@ class RegisterSimulation : LifecycleCluster {
     }
   }
   void revoke_certificates() {
+    ++event_counts_["revocation"];
     for (size_t index = 0; index < command_count_; ++index) {
       if (generator_.draw_event(50)) {
         verifier_.revoked_names.insert(fmt::format("command{}", index));
@@ -271,6 +278,7 @@ class RegisterSimulation : LifecycleCluster {
   }
   // The running servers get the new cluster file at their next restart, or at the epoch's end.
   void add_pair() {
+    ++event_counts_["new_pair"];
     ++pair_count_;
     has_new_pair_ = true;
     restart_after_power_loss(2 * pair_count_ - 2);
@@ -310,11 +318,13 @@ class RegisterSimulation : LifecycleCluster {
   RegisterHistory history_{verifier_};
   std::list<Command> commands_;
   size_t command_count_ = 0;
+  std::map<std::string, size_t> event_counts_;
   std::map<size_t, std::map<std::string, std::string>> old_files_;  // By server index.
 };
 
 TEST(SimulatedRegisterTest, RandomCommandsAndFaultsUndoNoConfirmedChange) {
   size_t confirmed_count = 0;
+  std::map<std::string, size_t> event_counts;
   for (uint64_t seed = 0; seed < kRegisterSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RegisterSimulation simulation(seed, /*pair_count=*/1 + seed % 3, kMaxPairCount);
@@ -324,6 +334,14 @@ TEST(SimulatedRegisterTest, RandomCommandsAndFaultsUndoNoConfirmedChange) {
     }
     confirmed_count += simulation.get_confirmed_count() - initial_count;
     simulation.check_surviving_pair();
+    for (const auto& [name, count] : simulation.get_event_counts()) {
+      event_counts[name] += count;
+    }
+  }
+  for (const char* name : {"concurrent_command", "killed_command", "restriction", "revocation", "new_pair", "lost_disk",
+                           "surviving_pair"}) {
+    RecordProperty(name, static_cast<int>(event_counts[name]));
+    EXPECT_GT(event_counts[name], kRegisterSeedCount / 10) << name;
   }
   RecordProperty("confirmed_count", static_cast<int>(confirmed_count));
   EXPECT_GT(confirmed_count, 10 * kRegisterSeedCount);
