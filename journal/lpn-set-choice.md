@@ -36,7 +36,33 @@ sets. Each figure equals emp-ot's. AGB 2.0 did not finish in 35 minutes, so the 
 | `ferret_b10` | 232.7 | 386.8 | 222.0 | 217.9 | 189.8 | 249.1 |
 | `ferret_b9` | 227.8 | 381.3 | 215.8 | 211.8 | 186.3 | 243.2 |
 
-## How a session chooses
+## A fixed rule replaced the timing
+
+The timing of the next section was not repeatable. Twelve equal servers with 4 cores, started six at a time on an idle Zen 3 VM, measured
+7 to 42 ns with the 4 MiB table. Ten asked for 4 MiB, one for 8 and one for 16. So we measured what a table really costs: `capacity.py
+--saturated-s 20 --server-set lpn_table_mib=N` with ResNet-18 at `8d5ae15f`, one run per cell. Scans/s, and core-s per server and scan:
+
+| Pairs | 4 MiB | 8 MiB | 16 MiB | 32 MiB |
+|---|---|---|---|---|
+| Idle Zen 3 VM (family 25): one of 14 cores and 5 Gbit/s | **7.86**; 1.69 | 7.29; 1.83 | 5.21; 2.54 | 3.64; 3.70 |
+| The same VM: three of 4 cores and 1 Gbit/s | **5.71**; 1.80 | 4.89; 2.41 | 3.41; 3.50 | 2.26; 5.20 |
+| Zen 5 (family 26) with 22 other cores busy: one of 4 cores and 1 Gbit/s | 2.14; 1.17 | 2.34; 1.21 | **2.40**; 1.31 | 2.21; 1.60 |
+| MB per scan on 1 Gbit/s, counted | 51.6 | 46.4 | 43.6 | 42.0 |
+
+On Zen 3 the smallest table wins clearly at both sizes. On Zen 5 the curve is flat, and the link decides.
+
+| Option | Outcome |
+|---|---|
+| A longer timing, or the minimum of several | Not built. It would still time an idle host, or one on which all servers start at once. A server beside a threshold would still alternate, and the planner could not know the result |
+| One rule for all processors | The least regret is 4 MiB at both sizes. That caps a small Zen 5 pair at 2.4 scans/s |
+| **Typical times per instruction set, in the same formula** | Chosen. It is repeatable, `twinfer plan` calls the same function, and a server starts without the timing |
+| Switching tables between bundles, by which of the cores and the link is idle | Not built. It is right on every machine, but changes the protocol and the bases' sizes. Against the best fixed table it gains at most the step between two tables, 6 to 11% |
+
+The times for AVX2 are the Zen 3 rows' means. Those for AVX-512 are the Zen 5 row, raised for the larger tables, since six servers' tables
+share a cache that two had in that row. That margin is a guess, and gives the small Zen 5 pair 8 MiB instead of 16. Intel processors and Zen 4
+count as Zen 5, and were not measured. `lpn_table_mib` overrides the rule.
+
+## How a session chose until then
 
 | Option | Outcome |
 |---|---|

@@ -19,7 +19,7 @@ TEST(ParameterChoiceTest, TheMeasuredPairsGetTheirFastestTable) {
 TEST(ParameterChoiceTest, TheTableShrinksOnlyWhileTheCoresLimitTheServer) {
   for (const bool has_avx512 : {false, true}) {
     std::vector<size_t> tables_mib;
-    for (double link_mbit_s = 100; link_mbit_s < 10'000; link_mbit_s *= 1.05) {
+    for (int link_mbit_s = 100; link_mbit_s < 10'000; link_mbit_s += 10) {
       tables_mib.push_back(choose_table_mib(has_avx512, 4, link_mbit_s));
       EXPECT_EQ(choose_table_mib(has_avx512, 16, 4 * link_mbit_s), tables_mib.back());
     }

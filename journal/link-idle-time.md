@@ -1,0 +1,56 @@
+# Why a saturated pair's link and cores were both idle
+
+## Problem
+
+Three small pairs saturated with their cores and their links each [about 80% busy](capacity-figures.md#which-limit-binds). We had guessed that
+jobs waited for each other's flights or credits.
+
+## Evidence
+
+An 8 s trace of both servers (`/trace`) under overload: ResNet-18, 4 Zen 5 cores per server on a machine whose other 22 cores were busy, 1 Gbit/s,
+30 ms and the 8 MiB table. Replaying the sent frames at the link's rate divides the link's time:
+
+| Percent of the time | Leader | Follower |
+|---|---|---|
+| Sending | 82.2 | 83.4 |
+| Idle, and no frame is ready | 0.0 | 2.6 |
+| **Idle, although a frame is ready** | 17.9 | 14.1 |
+| of which in gaps of 0.5 to 4 ms | 14.4 | 12.5 |
+
+So the guess was wrong: the supply had work for the link at all times. The pacer may run only 0.5 to 1 ms ahead of the link, so that a path's
+queue of 2 ms does not overflow. Its timer is polled by the [pool's threads](shared-threads.md) between their tasks. A segment of OTs, which we
+had assumed to take 1 ms, took 2.8 ms (p99 5 ms), and a task of the triples 1.0 ms (p99 3 ms). Whenever all four workers were inside such tasks,
+the link ran dry. Its lost time cannot be made up, so the cores later waited for it.
+
+## Options
+
+One run of 16 to 20 s each, as above:
+
+| Option | Scans/s | Link idle, % | Cores idle, % |
+|---|---|---|---|
+| Before, two runs | 2.34, 2.23 | 13, 17 | 29, 22 |
+| A fifth thread waits in `epoll`, and the kernel preempts a worker for it | 2.30 | 15 | 28 |
+| Yield points in generation tasks run the I/O and the event loop | 2.57 | 2.7 | 6 |
+| **They also run the scans' tasks** | 2.56 | 4.1 | 12 |
+
+The kernel lets a running thread of equal weight finish its time slice, which is as long as the task. The last two differ in latency. With
+2.38 scans/s offered for 40 s, on the same arrivals and with a small pool, in s:
+
+| | A scan's mean wait for a worker | p50 | Slowest |
+|---|---|---|---|
+| Before | 0.071 | 2.11 | 7.11 |
+| Yield points run the I/O | 0.121 | 2.06 | 5.55 |
+| **They also run the scans' tasks** | 0.058 | 1.99 | 4.52 |
+
+| Not built | Why |
+|---|---|
+| A longer lead of the pacer | The queue only moves into the network, where an urgent frame cannot overtake |
+| Segments of a quarter of the size | Four times the tasks and frames, a change of the protocol, and no help for the triples |
+| Threads with `SCHED_IDLE` for generation | Any other process on the cores would starve the supply, and a preempted thread may hold a lock of the pool or the allocator |
+
+## The mechanism
+
+`yield_to_urgent_tasks()` follows each group of trees and each step of a lattice task. At most every 0.2 ms it polls the sockets and timers, and
+then runs I/O tasks and the scans' tasks for up to 1 ms, on the same thread and without a context switch. Tasks of priority 0, such as loading a model,
+never run there, because the other workers would wait for the interrupted segment. The time is subtracted from `generation_seconds_total`. The
+simulator has no handler, so it is unchanged.
