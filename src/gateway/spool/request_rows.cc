@@ -136,9 +136,11 @@ void save_report_columns(Transaction& transaction, RequestRow& row) {
     needs_preview |= delivery == nullptr || delivery->needs_preview();
     if (ReportColumns& report = position->second; report != saved) {
       report.due_us = std::max(report.due_us, get_min_due_us(transaction, report.lane.value_or(kNoLane)));
+      // coalesce() hides the destination from PostgreSQL's planner. With the statistics of a short queue, it would
+      // choose reports_by_destination, and read the whole queue.
       transaction.execute_statement(
           "UPDATE reports SET lane = NULLIF(?3, -1), hold_cause = NULLIF(?4, 0), lease_token = ?5, due_us = ?6, "
-          "refusal_count = ?7, last_error = ?8 WHERE request_id = ?1 AND destination = ?2",
+          "refusal_count = ?7, last_error = ?8 WHERE request_id = ?1 AND coalesce(destination = ?2, FALSE)",
           {row.id, destination, report.lane.value_or(kNoLane), report.hold_cause ? uint64_t(*report.hold_cause) : 0,
            report.lease_token, report.due_us, report.refusal_count, report.last_error});
     }

@@ -434,5 +434,25 @@ TEST_F(SpoolTest, DocumentsAreReplacedAndRemovedByKindAndKey) {
   EXPECT_TRUE(spool_->get_documents().list_documents("b")->empty());
 }
 
+TEST_F(SpoolTest, UpdateOfAReportDoesNotReadItsQueueAfterAnAnalysisOfOneRow) {
+  if (!spool_->is_shared()) {
+    GTEST_SKIP() << "SQLite's planner has no statistics";
+  }
+  const RequestId id = add_request({.delivery_context = "context"}).id;
+  end_pending_requests();
+  run_in_transaction([](Transaction& transaction) { transaction.execute_statement("ANALYZE reports"); });
+  change_row(id.to_bytes(), [](Transaction& transaction, RequestRow& row) {
+    const auto count_scans = [&] {
+      return transaction.query_rows("SELECT pg_stat_get_xact_numscans(to_regclass('reports_by_destination'))")
+          .at(0)[0]
+          .integer;
+    };
+    const uint64_t scan_count = count_scans();
+    ++row.reports.begin()->second.due_us;
+    save_row(transaction, row);
+    EXPECT_EQ(count_scans(), scan_count);
+  });
+}
+
 }  // namespace
 }  // namespace twinfer::gateway
