@@ -80,7 +80,7 @@ def measure_rate(options: argparse.Namespace, load: ImageLoad, pacs: Pacs, name:
             index >= options.max_backlog + load.count_finished_images(pacs)
         ):
             time.sleep(0.01)
-        return is_sending
+        return bool(is_sending)
 
     acceptance_times_s = list(load.send_images(options.sender_count, wait_for_turn).values())
     image_count = len(acceptance_times_s)
