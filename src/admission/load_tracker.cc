@@ -187,12 +187,14 @@ Duration LoadTracker::update_lag(Scan& scan, const Profile& idle_times, TimePoin
     positions.pop_front();
   }
   const Duration lag = elapsed - scan.initial_backlog - position;
+  const bool was_lagging = std::exchange(scan.is_lagging, false);
   if (lag > kLagLimit * get_time_scale(scan.cost) && elapsed > positions.front().first) {
     const double speed =
         to_seconds(position - positions.front().second) / to_seconds(elapsed - positions.front().first);
     const Duration idle_latency = idle_times.back();
-    const Duration available_time = std::max(idle_latency + kLagLimit, get_target(scan.cost, idle_latency) - elapsed);
-    scan.is_lagging |= speed * to_seconds(available_time) < to_seconds(idle_latency - position);
+    const Duration time_to_target = was_lagging ? Duration::zero() : get_target(scan.cost, idle_latency) - elapsed;
+    const Duration available_time = std::max(idle_latency + kLagLimit, time_to_target);
+    scan.is_lagging = speed * to_seconds(available_time) < to_seconds(idle_latency - position);
   }
   return lag;
 }

@@ -43,7 +43,8 @@ class LoadTracker {
   // The order of scans on the link and the workers. Within a version the oldest is first. A model with a higher target
   // yields also once it is overdue, so that its remaining bytes do not all go before a faster model's scans.
   TimePoint get_order_time(const ScanCost& cost, TimePoint start_time) const;
-  // At its recent speed the scan would miss the target, and a new attempt would finish first.
+  // At its recent speed the scan would miss the target, and a new attempt would finish first. It stays true for as long
+  // as the latter does.
   bool is_lagging(ScanKey key) const { return scans_.at(key).is_lagging; }
   Duration get_penalty(TimePoint now) const;
 

@@ -153,6 +153,23 @@ TEST_F(LoadTrackerTest, SlowScanLagsOnlyIfANewAttemptWouldFinishFirst) {
   EXPECT_TRUE(tracker_.is_lagging(1));
 }
 
+// A client may find spare capacity for a second attempt only later, when that would lose.
+TEST_F(LoadTrackerTest, ScanStopsLaggingOnceItWouldFinishBeforeANewAttempt) {
+  measure_profile();
+  latency_ = 10s;
+  start_scans(1);
+  run_for(600ms);
+  EXPECT_TRUE(tracker_.is_lagging(1));
+  latency_ = 1s;
+  run_for(kLagLimit);
+  EXPECT_FALSE(tracker_.is_lagging(1));
+  latency_ = 10s;
+  run_for(2 * kLagLimit);
+  EXPECT_TRUE(tracker_.is_lagging(1));
+  run_for(5s);
+  EXPECT_FALSE(tracker_.is_lagging(1));
+}
+
 TEST_F(LoadTrackerTest, FirstScanOfANewVersionCanLagButGivesNoPenalty) {
   measure_profile();
   cost_.version_id.bytes[0] = 1;
