@@ -19,7 +19,7 @@ std::string get_control_id(RequestId id);
 
 // An ORU^R01 in UTF-8 for an ended request. The text of `image` is in its own character set.
 std::string build_result_message(const Hl7Parties& parties, const ModelFindings& findings, const RequestRecord& record,
-                                 const imaging::DicomAttributes& image, WorklistPriority study_priority);
+                                 const imaging::DicomAttributes& image, StudyPriority study_priority);
 
 // Has no text of the receiver, since that could name the patient.
 struct Acknowledgement {
