@@ -479,6 +479,19 @@ TEST_F(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
+TEST_F(SlowModelTest, HasTheBundlesOfAStudyBesideAPoolThatCouldFillTheMemory) {
+  scenario_.server.pool_bundle_count = 100'000;
+  scenario_.server.model_latency_targets["large"] = 60s;
+  scenario_.server.node.memory_limit_bytes = 96 << 20;
+  start_with_large_model();
+  for (size_t index = 0; index < admission::kStudyScanCount; ++index) {
+    simulation_->get_hospital(1).submit_model_scan("large", 500ms, Priority::kLive);
+  }
+  simulation_->run_for(60s);
+  EXPECT_EQ(count_results(1, 1h), admission::kStudyScanCount)
+      << simulation_->get_hospital(1).get_history().back().error_message;
+}
+
 // A known issue. Alone, the tiny model is timely at this rate.
 TEST_F(SlowModelTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool) {
   flood_large_model(Priority::kBackfill, 3);

@@ -29,6 +29,11 @@ size_t count_triple_bytes(const SessionVersion& version) {
   return version.pool == nullptr ? 0 : version.pool->get_triples().get_ready_bytes();
 }
 
+// Each server has each role in half of the bundles.
+size_t get_slot_bytes(const VersionPool& pool, const config::ServerConfig& config) {
+  return 1 + pool.get_bundle_bytes() / 2 + pool.get_model().get_mask_memory_bytes() / config.scans_per_weight_mask;
+}
+
 // A slower model's order or scan may occupy the supply for seconds, which only a nearly full pool outlasts.
 bool is_refilling(const SessionVersion& version) {
   return version.demand.has_live_requests() && version.pool->get_oldest_order_time() != TimePoint::max() &&
@@ -184,8 +189,16 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
   }
   const size_t working_bytes = loader_.get_working_bytes();
   const size_t max_bytes = (working_bytes - std::min(working_bytes, mask_bytes - max_mask_bytes)) / 2;
-  // No demand for a slower model takes a faster one's slots.
-  const size_t planned_bytes = update_group_plans(running_bundle_bytes, /*is_slower=*/false, max_bytes);
+  // No demand for a slower model takes a faster one's slots, but a deep pool of those leaves room for one study.
+  size_t study_bytes = 0;
+  for (const auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr && version.demand.is_active() && has_faster_version(version)) {
+      study_bytes += admission::kStudyScanCount * get_slot_bytes(*version.pool, session_.server.config);
+    }
+  }
+  const auto max_study_bytes = static_cast<size_t>(admission::kMaxReserveFraction * static_cast<double>(max_bytes));
+  const size_t planned_bytes =
+      update_group_plans(running_bundle_bytes, /*is_slower=*/false, max_bytes - std::min(study_bytes, max_study_bytes));
   update_group_plans(running_bundle_bytes, /*is_slower=*/true, max_bytes - std::min(max_bytes, planned_bytes));
 }
 
@@ -201,12 +214,9 @@ size_t BundleInventory::update_group_plans(const std::map<ModelVersionId, size_t
     group.push_back(&version);
     const VersionPool& pool = *version.pool;
     const size_t running_bytes = running_bundle_bytes.contains(version_id) ? running_bundle_bytes.at(version_id) : 0;
-    // Each server has each role in half of the bundles.
-    const size_t slot_bytes =
-        1 + pool.get_bundle_bytes() / 2 + pool.get_model().get_mask_memory_bytes() / config.scans_per_weight_mask;
     supplies.push_back({.state = version.demand.get_state(),
                         .demand_scans_per_s = version.demand.get_scans_per_s(),
-                        .slot_bytes = slot_bytes,
+                        .slot_bytes = get_slot_bytes(pool, config),
                         .triple_bytes = pool.get_model().cost.triple_bytes,
                         .transfer_bytes = pool.get_model().cost.bundle_transfer_bytes,
                         .usable_count = pool.get_opened_count(),
