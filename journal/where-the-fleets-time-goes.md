@@ -10,3 +10,67 @@ One machine holds three pairs of 4 cores, and does not show the miss.
 3. Does half as many again survive the loss of a third? Does the backlog of a cut of 60 s drain within 120 s?
 4. Do 8 pairs with 6 GiB serve 20 models, and do 2 pairs serve live scans during a flood of DenseNet-121?
 5. Do 64 pairs with 400 hospitals keep the rate per pair, and recover from a cut?
+
+## Method
+
+Each server has a virtual machine with 4 Zen 3 cores (family 25) and 16 GiB, and the two sites are 30 ms apart. The machines' packets of 60,000 bytes pass through
+tunnels that use their cores. **Their hosts are shared: they stole 7% of a median machine's time, and up to 40% of one's.** One more machine sends ResNet-18 studies of one to three scans from
+40 Zipf hospitals. Every result was compared with the reference, and all were exact.
+
+A server divides each scan's time into [phases](../docs/reference/monitoring.md#phases), and `bench/fleet/tabulate_phases.py` joins them with the load's history by the bundle id.
+
+| Way to get the phases | Verdict |
+|---|---|
+| The engine's trace | It holds 200,000 events, so only seconds of one loaded pair |
+| The critical path | It leaves the server at every flight, so it needs both servers' clocks to within a millisecond |
+| In the output share's message | It changes the client protocol, and tells a hospital more about the other hospitals' load |
+| **Each instant counts for one phase; a counter and a debug line** | Two reads of the clock per dispatch. Work off the critical path hides some waiting for the partner |
+
+### The limits
+
+| Limit | How it is counted | Value |
+|---|---|---|
+| A scan's latency | 91 flights of 15 ms. The admission adds 5: to the follower, its announcement, the proposal, the acceptance and the reply | 1.44 s |
+| With its bytes | 35.6 MB online at 1 Gbit/s, mostly on the critical path (`twinfer model inspect`) | 1.70 s |
+| Pairs for 20 scans/s, by the link | 53 MB each way with the 4 MiB table; 42 MB with the 32 MiB table | 8.5; 6.7 |
+| By the server's CPU time | 2.0 to 2.1 core-s per scan with level pools, on 4 cores | 10.3 |
+| With the tunnel and the stolen time | 2.57 core-s per scan for the whole machine, and 0.35 stolen | 14.6 |
+
+## The first table
+
+`ac00d4e9`, 16 pairs, 20 scans/s for 80 s, one run: **p50 2.61 s, p99 4.30 s**, against the limit of 1.70 s. 333 of 1,660 scans were late, and the pools fell by 30%. Only the servers' pacers limited
+the link. *Idle* is the typical one of 40 scans at 1.5 scans/s, *typical* is the mean from the 45th to the 55th percentile, and the last three columns rank the pairs by their means.
+
+| Phase at the leader, s | Idle | Typical | Slowest 1% | Pairs: 50% | 90% | Last |
+|---|---|---|---|---|---|---|
+| Wait in the client, and earlier attempts | 0.000 | 0.005 | 0.153 | 0.005 | 0.020 | 0.023 |
+| Upload and reply | 0.031 | 0.030 | 0.037 | 0.029 | 0.034 | 0.039 |
+| Wait for the follower's share | 0.024 | 0.028 | 0.034 | 0.028 | 0.030 | 0.031 |
+| Two ledger syncs and a round trip | 0.048 | 0.046 | 0.075 | 0.050 | 0.064 | 0.079 |
+| Compute | 0.143 | 0.155 | 0.240 | 0.155 | 0.227 | 0.270 |
+| Wait for the event loop | 0.045 | 0.081 | 0.210 | 0.083 | 0.177 | 0.202 |
+| Wait for a worker | 0.048 | 0.126 | 0.261 | 0.119 | 0.185 | 0.195 |
+| **Wait for the link** | 0.100 | **0.527** | 0.943 | 0.514 | 0.643 | 0.693 |
+| **Wait for the partner** | 1.366 | 1.592 | **2.604** | 1.828 | 2.041 | 2.057 |
+| Output checks | 0.003 | 0.018 | 0.028 | 0.014 | 0.027 | 0.031 |
+| Latency | 1.808 | 2.607 | 4.584 | 2.697 | 3.303 | 3.419 |
+| Other scans on the pair | 0 | 3.5 | 2.4 | 3.0 | 4.1 | 4.2 |
+
+No scan waits for a bundle at a server: it is refused, and its client tries another pair.
+
+| Share of a machine's 4 cores, % | 50% of the machines | 90% | Highest | The last pair: leader; follower |
+|---|---|---|---|---|
+| The server | 49 | 56 | 59 | 22; 22 |
+| Its generation tasks; its scans' tasks (both with preemptions) | 42; 7 | 54; 8 | 56; 8 | 32, 17; 3, 3 |
+| Tunnel, kernel and other processes | 13 | 16 | 16 | 5; 6 |
+| Stolen by the host | 7 | 19 | 38 | **38**; 8 |
+| Waiting for the disk | 0.06 | 0.08 | 0.13 | 0.13; 0.06 |
+| Idle | 30 | 52 | 64 | 35; 64 |
+| The server's threads in the run queue | 16 | 22 | 24 | 14; 5 |
+| Sending, as a share of 1 Gbit/s | 52 | 65 | 70 | 20; 19 |
+| TCP's round trip, ms (33 when idle) | 36 | 41 | 44 | 42; 44 |
+
+- **The typical scan** loses 0.8 s to the load, and half of that waiting for a link that is half idle. TCP's windows were open. The pacer runs only 1 ms ahead, so each late turn of the event loop is lost link time.
+- **The last ones were last because of a slower machine**, and not more work: they shared their pair with fewer scans than the typical one. The hosts of the two slowest pairs stole 38% and 28%. Each of 91 flights
+  wakes a tunnel and a server on both machines, so a round trip of 43 ms instead of 30 costs 0.6 s. Even idle, those pairs took up to 2.7 s. Clients gave them a third to a half of the median pair's scans.
+- **The retries** were 155 refusals, which cost a round trip each, and 78 second attempts that lost.
