@@ -391,6 +391,18 @@ std::shared_ptr<ChunkChecksums> BundleDraft::collect_checksums() const {
   return is_intact ? std::make_shared<ChunkChecksums>(state_->chunks.list_checksums()) : nullptr;
 }
 
+std::vector<Bytes> BundleDraft::list_guard_chunks() const {
+  std::vector<Bytes> chunks;
+  std::ranges::copy_if(state_->guard_chunks.get_chunks(), std::back_inserter(chunks), &Buffer::size);
+  return chunks;
+}
+
+std::vector<Bytes> BundleDraft::list_guard_states() const {
+  std::vector<Bytes> states;
+  std::ranges::transform(state_->guards, std::back_inserter(states), &State::Guard::gate_state);
+  return states;
+}
+
 std::vector<Buffer> BundleDraft::release_chunks() && {
   const std::unique_ptr<State> state = std::move(state_);
   TWINFER_CHECK(state->has_checked_pads);

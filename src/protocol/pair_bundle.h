@@ -163,6 +163,9 @@ class BundleDraft {
   // BundleHalf::checksums, of the values as they were stored. Null if a guard chunk or a guard gate's state had changed
   // in memory at its last use. Requires what release_chunks() does.
   std::shared_ptr<ChunkChecksums> collect_checksums() const;
+  // The guard chunks that are not wiped yet, and the guard gates' states. For tests that inject memory faults.
+  std::vector<Bytes> list_guard_chunks() const;
+  std::vector<Bytes> list_guard_states() const;
   // BundleHalf::chunks. Requires that every block is stored, that every guard bit is removed, and that every triple is
   // complete.
   std::vector<Buffer> release_chunks() &&;

@@ -13,3 +13,25 @@ add_test_mutant(unchecked_lower_spline_limit protocol IsExactForEveryPairOfShare
                 protocol/ot_gates/spline_gate.cc "get_constant_bit(spline_.checks_lower)" "get_constant_bit(false)")
 add_test_mutant(unchecked_upper_spline_limit protocol EachFormOfASiluIsExact protocol/ot_gates/spline_gate.cc
                 "get_constant_bit(spline_.checks_upper)" "get_constant_bit(false)")
+
+# A gate sends only through the builder, so each gate's view check is shown a mistake there. The first two are exact.
+set(builder protocol/ot_gates/ot_gate_builder.cc)
+add_test_mutant(reused_carry_pad protocol EachReceivedBitOfANetworkHasItsOwnMask ${builder}
+                "kCorrectionsPort, plane, bit_count" "kCorrectionsPort, word->planes[pad_index].front(), bit_count")
+add_test_mutant(zero_threshold_pad protocol EachReceivedBitOfAThresholdGateHasItsOwnMask ${builder}
+                "= halves[pad_index]" "= get_constant_word(0).operand")
+add_test_mutant(unmasked_chain_choice protocol EachReceivedBitOfALongGateHasItsOwnMask ${builder}
+                "(bit ^ ot.choice).operand" "bit.operand")
+
+# The builder refuses a description that would leak.
+add_test_mutant(unchecked_mask_cycle protocol RefusesACycleThroughAPad ${builder} "!is_acyclic(dependencies)" "false")
+add_test_mutant(unchecked_pad_size protocol RefusesMorePadBits ${builder} "cost_.max_pad_bits > kMaxPadBits" "false")
+add_test_mutant(second_choice_opening protocol AbortsOnASecondOpening ${builder}
+                "TWINFER_CHECK(!ot.opening_message_index)" "(void)0")
+
+# A Threshold's public width hides its flip bits, and publishing refuses parameters outside the gate's domain.
+set(threshold model/operations/threshold.cc)
+add_test_mutant(width_from_flip_bit protocol WidthDoesNotDependOnTheFlipBits ${threshold}
+                "= *count_threshold_value_bits(context)"
+                "= *count_threshold_value_bits(context) + get_threshold_parameter(context, Threshold::kFlipBits, 0)")
+add_test_mutant(unchecked_threshold protocol ProofRefusesAThreshold ${threshold} "bits <= threshold.value_bits" "true")

@@ -13,6 +13,12 @@ add_test_mutant(unchecked_guard_ots supply NothingReadsThePads protocol/pair_bun
 add_test_mutant(kept_guard_ots supply ErasesItsOts protocol/pair_bundle.cc
                 "guard_chunks.consume_piece(record.ots.pads, piece)" "(void)0")
 
+# A bit that flips in memory before that exchange ends must not reach a product.
+add_test_mutant(unchecked_guard_chunks supply AFlippedBitInAnyGuardChunk protocol/pair_bundle.cc
+                "std::ranges::all_of(state_->guard_chunks.list_checksums(), std::logical_not())" "true")
+add_test_mutant(unchecked_guard_states supply AFlippedBitInAGuardState protocol/pair_bundle.cc
+                "state_->state_checksum.get_balance() == 0" "true")
+
 # The session's source.
 add_test_mutant(polynomials_of_one_nonce supply EitherNonceOfTheHandshake supply/two_party_source/two_party_source.cc
                 "context_.nonces[1]" "context_.nonces[0]")

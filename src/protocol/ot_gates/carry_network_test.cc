@@ -110,7 +110,7 @@ TEST(CarryNetworkTest, PlannedNetworksAreExactAndHaveThePlannedCost) {
   EXPECT_EQ(kinds.size(), 5U);
 }
 
-TEST(CarryNetworkTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
+TEST(CarryNetworkTest, EachReceivedBitOfANetworkHasItsOwnMaskAndTheViewHasFullRank) {
   for (const uint64_t price : kOtPrices) {
     CarryPlanner planner({.ot = price});
     for (const CarryProblem& problem : list_problems(11)) {

@@ -33,6 +33,16 @@ class OtGatePrivacyTest : public ::testing::TestWithParam<Side> {
     EXPECT_FALSE(ViewCheck(*gate_, GetParam(), mutate).has_own_masks_for_all_seeds());
   }
 
+  static void expect_uniform_views(std::span<const std::shared_ptr<const OtGate>> gates) {
+    for (size_t index = 0; index < gates.size(); ++index) {
+      const ViewCheck check(*gates[index], GetParam());
+      EXPECT_TRUE(check.has_own_masks_for_all_seeds()) << "gate " << index;
+      for (uint64_t seed = 0; seed < 8; ++seed) {
+        EXPECT_TRUE(check.has_full_rank(seed)) << "gate " << index << ", seed " << seed;
+      }
+    }
+  }
+
   const std::shared_ptr<const OtGate> gate_ = create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent);
   std::mt19937_64 generator_{1};
 };
@@ -62,7 +72,6 @@ TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
       create_ot_conjunction_gate(12, 7),
       create_ot_widening_rectify_gate(12, 28),
       create_ot_extend_gate(9, 28),
-      create_ot_threshold_gate(12, 28),
       create_ot_bit_product_gate(32),
       create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent, kFewestFlights),
       create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent, kSmallBundles),
@@ -74,21 +83,26 @@ TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
       create_ot_widening_rectify_gate(12, 28, kFewestFlights),
       create_ot_requantize_gate({38, 20, 12, 38, RangeCheck::kUpper}, GuardBit::kPresent),
       create_ot_truncate_gate({20, 16, 56}, GuardBit::kPresent),
-      create_ot_bit_product_gate(38),
+      create_ot_bit_product_gate(38)};
+  expect_uniform_views(gates);
+}
+
+TEST_P(OtGatePrivacyTest, EachReceivedBitOfALongGateHasItsOwnMask) {
+  const std::shared_ptr<const OtGate> gates[] = {
       create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent, kLongGates),
       create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent,
                                 {.ot = 8 * kOnlineBitCost, .max_long_flight_count = 1}),
       create_ot_requantize_gate({32, 10, 10, 32, RangeCheck::kLower}, GuardBit::kPresent, kLongGates),
       create_ot_truncate_gate({10, 15}, GuardBit::kPresent, kLongGates),
-      create_ot_threshold_gate(14, 28, kLongGates),
       create_ot_requantize_gate({38, 16, 17, 38, RangeCheck::kBoth}, GuardBit::kPresent, kLongGates)};
-  for (size_t index = 0; index < std::size(gates); ++index) {
-    const ViewCheck check(*gates[index], GetParam());
-    EXPECT_TRUE(check.has_own_masks_for_all_seeds()) << "gate " << index;
-    for (uint64_t seed = 0; seed < 8; ++seed) {
-      EXPECT_TRUE(check.has_full_rank(seed)) << "gate " << index << ", seed " << seed;
-    }
-  }
+  expect_uniform_views(gates);
+}
+
+TEST_P(OtGatePrivacyTest, EachReceivedBitOfAThresholdGateHasItsOwnMask) {
+  const std::shared_ptr<const OtGate> gates[] = {create_ot_threshold_gate(12, 28),
+                                                 create_ot_threshold_gate(12, 28, kFewestFlights),
+                                                 create_ot_threshold_gate(14, 28, kLongGates)};
+  expect_uniform_views(gates);
 }
 
 TEST_P(OtGatePrivacyTest, ViewsOfSmallGatesAreExactlyUniform) {

@@ -28,9 +28,21 @@ std::shared_ptr<const protocol::PairBundleLayout> create_layout() {
       ->pair_bundle;
 }
 
+void flip_bit(Bytes bytes, size_t bit_index) {
+  ASSERT_LT(bit_index / 8, bytes.size());
+  const_cast<uint8_t&>(bytes[bit_index / 8]) ^= 1U << bit_index % 8;
+}
+
 class GuardBitJobTest : public ::testing::Test {
  protected:
-  GuardBitJobTest() { protocol::testing::store_ideal_pads({drafts_[0].get(), drafts_[1].get()}, random_); }
+  using Drafts = ByRole<std::shared_ptr<protocol::BundleDraft>>;
+
+  Drafts create_drafts() {
+    Drafts drafts{std::make_shared<protocol::BundleDraft>(layout_, 0),
+                  std::make_shared<protocol::BundleDraft>(layout_, 1)};
+    protocol::testing::store_ideal_pads({drafts[0].get(), drafts[1].get()}, random_);
+    return drafts;
+  }
 
   RingArray generate_words() { return std::move(protocol::testing::share_values(zeros_, random_)[0]); }
 
@@ -63,8 +75,7 @@ class GuardBitJobTest : public ::testing::Test {
   const std::shared_ptr<const protocol::PairBundleLayout> layout_ = create_layout();
   const protocol::ProductRecord& product_ = layout_->products[0];
   const RingArray zeros_ = RingArray::create_zeroed(product_.shape.output.get_element_count());
-  const ByRole<std::shared_ptr<protocol::BundleDraft>> drafts_{std::make_shared<protocol::BundleDraft>(layout_, 0),
-                                                               std::make_shared<protocol::BundleDraft>(layout_, 1)};
+  Drafts drafts_ = create_drafts();
 };
 
 TEST_F(GuardBitJobTest, AddsSharesOfTheProductOfTheGuardBits) {
@@ -121,6 +132,47 @@ TEST_F(GuardBitJobTest, ErasesItsOts) {
   }
   ASSERT_GT(guard_bytes, 0U);
   EXPECT_LE(get_buffer_cache().get_usage().allocated_bytes + guard_bytes, initial_bytes);
+}
+
+TEST_F(GuardBitJobTest, IntactDraftsHaveChecksums) {
+  store_guard_bits({generate_words(), generate_words()});
+  run_jobs(5);
+  EXPECT_NE(drafts_[0]->collect_checksums(), nullptr);
+  EXPECT_NE(drafts_[1]->collect_checksums(), nullptr);
+}
+
+// Such a bit makes a product wrong, and no later check reads the guard chunks.
+TEST_F(GuardBitJobTest, AFlippedBitInAnyGuardChunkWithholdsTheChecksums) {
+  for (const Role role : kRoles) {
+    const size_t chunk_count = drafts_[role]->list_guard_chunks().size();
+    ASSERT_GE(chunk_count, 2 * layout_->guards.size());
+    for (size_t index = 0; index < chunk_count; ++index) {
+      drafts_ = create_drafts();
+      store_guard_bits({generate_words(), generate_words()});
+      const Bytes chunk = drafts_[role]->list_guard_chunks()[index];
+      flip_bit(chunk, index * 7919 % (8 * chunk.size()));
+      run_jobs(index);
+      EXPECT_EQ(drafts_[role]->collect_checksums(), nullptr) << "role " << role << ", chunk " << index;
+      EXPECT_NE(drafts_[1 - role]->collect_checksums(), nullptr);
+    }
+    drafts_ = create_drafts();
+  }
+}
+
+// Only the side that sends first keeps a state between two rounds.
+TEST_F(GuardBitJobTest, AFlippedBitInAGuardStateWithholdsTheChecksums) {
+  store_guard_bits({generate_words(), generate_words()});
+  const Role first_role = layout_->guards[0].ots.first_role;
+  bool is_flipped = false;
+  run_jobs(6, [&](Role role, const pipeline::JobTask& task, MutableBytes) {
+    if (role == first_role && task.stage_index == 0 && task.unit_index == 0) {
+      flip_bit(drafts_[role]->list_guard_states()[0], 0);
+      is_flipped = true;
+    }
+  });
+  ASSERT_TRUE(is_flipped);
+  EXPECT_EQ(drafts_[first_role]->collect_checksums(), nullptr);
+  EXPECT_NE(drafts_[1 - first_role]->collect_checksums(), nullptr);
 }
 
 using GuardBitJobDeathTest = GuardBitJobTest;
