@@ -164,6 +164,10 @@ void ShareStore::load_weights(ModelVersionId version_id,
     return;
   }
   queue_.enqueue_operation(std::move(on_done), [=, this](Callback<void(ServedResult)>& on_done) -> Status {
+    if (auto served = find_loaded_model(version_id)) {  // By an earlier operation.
+      on_done(std::move(served));
+      return {};
+    }
     const std::shared_ptr<const StoredModel> stored = catalog_.find_version(version_id);
     if (stored == nullptr) {
       return make_error(ErrorCode::kUnavailable, "the server has no share of model version {}", version_id.to_hex());

@@ -140,6 +140,29 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
       Connector::Callbacks{.on_handshake = [this](Handshake handshake) { start_session(std::move(handshake)); },
                            .on_join = on_join,
                            .has_live_session = [this] { return session_ != nullptr && session_->is_live(); }});
+  // The inventory follows the store's first read.
+  model_store_.request_inventory(retention_timer_.bind_callback(
+      [this](const auto& /*inventory*/) { preload_weights(std::nullopt, context_.get_session_memory_bytes()); }));
+}
+
+void Server::preload_weights(std::optional<ModelVersionId> previous_id, size_t free_bytes) {
+  const auto& versions = catalog_.get_versions();
+  const auto entry = std::find_if(
+      previous_id ? versions.upper_bound(*previous_id) : versions.begin(), versions.end(), [&](auto& next) {
+        return catalog_.is_active(*next.second) && placement_.is_placed(next.second->version->manifest.name) &&
+               next.second->get_first_scan_bytes() <= free_bytes;
+      });
+  if (entry == versions.end()) {
+    return;
+  }
+  auto retain_weights = [this, version_id = entry->first,
+                         remaining_bytes = free_bytes - entry->second->get_first_scan_bytes()](const auto& served) {
+    if (served.is_ok()) {
+      retained_weights_.push_back(*served);
+    }
+    preload_weights(version_id, remaining_bytes);
+  };
+  model_store_.get_shares().load_weights(entry->first, retention_timer_.bind_callback(retain_weights));
 }
 
 Status Server::start_trace(std::weak_ptr<pipeline::Trace> trace) {
@@ -180,7 +203,10 @@ void Server::start_session(Handshake handshake) {
     session_->end_session(make_error(ErrorCode::kUnavailable, "the leader started a new session"));
     destroy_session();
   }
-  context_.loop.post_after(kWeightRetentionTime, retention_timer_.bind_callback([this] { retained_weights_.clear(); }));
+  context_.loop.post_after(kWeightRetentionTime, retention_timer_.bind_callback([this] {
+    retention_timer_.cancel_callbacks();
+    retained_weights_.clear();
+  }));
   placement_.set_session_memory(std::min(context_.get_session_memory_bytes(), handshake.partner_memory_bytes));
   placement_.update_assignment();
   session_ = std::make_unique<Session>(context_, std::move(handshake), [this](const Error& reason) {

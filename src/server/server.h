@@ -62,6 +62,8 @@ class Server {
  private:
   Server(config::ServerConfig config, const ServerResources& resources, size_t failed_check_count);
 
+  // Loads the versions after `previous_id` that the first session will need, one at a time, while it connects.
+  void preload_weights(std::optional<ModelVersionId> previous_id, size_t free_bytes);
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   void start_session(Handshake handshake);
   void destroy_session();
@@ -88,7 +90,7 @@ class Server {
   MonitorService monitor_service_{context_, client_service_, usage_recorder_};
   std::unique_ptr<Connector> connector_;  // Null during a drain.
   std::unique_ptr<Session> session_;
-  // Those of the last session, so that the next one starts without the disk.
+  // Those of the last session or of preload_weights(), so that the next session starts without the disk.
   std::vector<std::shared_ptr<const model_store::ServedModel>> retained_weights_;
   Lifetime retention_timer_;
   std::unique_ptr<transport::Listener> listener_;

@@ -72,7 +72,7 @@ Status Follower::handle_message(const wire::PeerMessage& message) {
   }
 }
 
-Status Follower::update_state(const Status& readiness) {
+Status Follower::update_state(const Status& readiness, bool /*can_refill_pool*/) {
   // The session that this one replaced may have added a failure after the handshake's check.
   if (!session_.server.has_dealers()) {
     TWINFER_RETURN_IF_ERROR(session_.server.failed_checks.check_partner());

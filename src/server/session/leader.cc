@@ -60,11 +60,11 @@ Status Leader::handle_message(const wire::PeerMessage& message) {
   }
 }
 
-Status Leader::update_state(const Status& readiness) {
+Status Leader::update_state(const Status& readiness, bool can_refill_pool) {
   if (!readiness.is_ok()) {
     matcher_.refuse_all_attempts(readiness.get_error());
     tracker_.record_interruption();
-    return {};
+    return can_refill_pool ? inventory_.refill_pool({}) : Status();
   }
   matcher_.refuse_stale_attempts();
   update_running_scans();

@@ -16,7 +16,7 @@ class Leader final : public SessionRole {
 
   void submit_attempt(std::unique_ptr<Attempt> attempt) override { matcher_.add_attempt(std::move(attempt)); }
   Status handle_message(const wire::PeerMessage& message) override;
-  Status update_state(const Status& readiness) override;
+  Status update_state(const Status& readiness, bool can_refill_pool) override;
   void report_load(wire::LoadReport& report) const override;
   uint32_t count_tokens(const std::string& hospital_name) const override {
     return tracker_.count_tokens(hospital_name, get_time());

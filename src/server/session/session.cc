@@ -156,7 +156,7 @@ Status Session::check_partner_plan(const wire::PeerOutcome& outcome) const {
   return {};
 }
 
-Status Session::check_own_readiness() const {
+Status Session::check_own_health() const {
   if (end_reason_) {
     return *end_reason_;
   }
@@ -167,11 +167,21 @@ Status Session::check_own_readiness() const {
     return make_error(ErrorCode::kUnavailable, "the partner is silent");
   }
   TWINFER_RETURN_IF_ERROR(server_.ledger_writer.check_health());
-  if (!catch_up_.is_complete() || !lifecycle_catch_up_.is_complete() || !link_.has_all_connections() ||
-      !partner_heartbeat_) {
+  if (!catch_up_.is_complete() || !lifecycle_catch_up_.is_complete() || !partner_heartbeat_) {
     return make_error(ErrorCode::kUnavailable, "the session is starting");
   }
-  return source_->check_readiness();
+  return {};
+}
+
+Status Session::check_own_readiness() const {
+  TWINFER_RETURN_IF_ERROR(check_own_health());
+  return link_.has_all_connections() ? source_->check_readiness()
+                                     : make_error(ErrorCode::kUnavailable, "the session is starting");
+}
+
+bool Session::can_refill_pool() const {
+  return check_own_health().is_ok() &&
+         (partner_heartbeat_->unready_reason().empty() || partner_heartbeat_->is_connecting());
 }
 
 Status Session::check_readiness() const {
@@ -254,7 +264,7 @@ void Session::update_session() {
   }
   // The heartbeat goes first, so that the follower is ready when the leader's first decisions arrive.
   send_heartbeat();
-  if (const Status status = role_->update_state(check_readiness()); !status.is_ok()) {
+  if (const Status status = role_->update_state(check_readiness(), can_refill_pool()); !status.is_ok()) {
     end_session(status.get_error());
   } else if (is_draining_ && is_drained() && partner_heartbeat_ && partner_heartbeat_->is_drained()) {
     end_session(make_error(ErrorCode::kUnavailable, "the server has shut down"));
@@ -284,6 +294,7 @@ void Session::send_heartbeat() {
   wire::PeerHeartbeat& heartbeat = *message.mutable_heartbeat();
   if (const Status readiness = check_own_readiness(); !readiness.is_ok()) {
     heartbeat.set_unready_reason(readiness.get_error().message);
+    heartbeat.set_is_connecting(check_own_health().is_ok());
   }
   heartbeat.set_is_draining(is_draining_);
   heartbeat.set_is_drained(is_drained());

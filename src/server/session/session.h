@@ -41,7 +41,10 @@ class Session {
   PeerLink::Callbacks create_link_callbacks();
   Status handle_control_message(const wire::PeerMessage& message);
   Status check_partner_plan(const wire::PeerOutcome& outcome) const;
+  // All of check_own_readiness() but the data connections and the source.
+  Status check_own_health() const;
   Status check_own_readiness() const;
+  bool can_refill_pool() const;
   bool is_partner_silent() const { return link_.get_silence() > server_.config.partner_silence_timeout; }
   bool is_drained() const;
   void request_update();
