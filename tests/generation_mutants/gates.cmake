@@ -14,10 +14,10 @@ add_test_mutant(unchecked_lower_spline_limit protocol IsExactForEveryPairOfShare
 add_test_mutant(unchecked_upper_spline_limit protocol EachFormOfASiluIsExact protocol/ot_gates/spline_gate.cc
                 "get_constant_bit(spline_.checks_upper)" "get_constant_bit(false)")
 
-# A gate sends only through the builder, so each gate's view check is shown a mistake there. The first two are exact.
+# A gate sends only through the builder, so the view check of each gate must find a missing mask there.
 set(builder protocol/ot_gates/ot_gate_builder.cc)
-add_test_mutant(reused_carry_pad protocol EachReceivedBitOfANetworkHasItsOwnMask ${builder}
-                "kCorrectionsPort, plane, bit_count" "kCorrectionsPort, word->planes[pad_index].front(), bit_count")
+add_test_mutant(unmasked_carry_correction protocol EachReceivedBitOfANetworkHasItsOwnMask ${builder}
+                "(factor ^ pad_0 ^ pad_1).operand" "factor.operand")
 add_test_mutant(zero_threshold_pad protocol EachReceivedBitOfAThresholdGateHasItsOwnMask ${builder}
                 "= halves[pad_index]" "= get_constant_word(0).operand")
 add_test_mutant(unmasked_chain_choice protocol EachReceivedBitOfALongGateHasItsOwnMask ${builder}
