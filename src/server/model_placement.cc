@@ -24,6 +24,25 @@ size_t get_working_bytes(const model_store::StoredModel& model) {
          admission::kStudyScanCount * model.supply_memory->scan_bytes;
 }
 
+struct ModelSizes {
+  std::vector<placement::Model> models;  // The active ones.
+  size_t reserved_bytes = 0;             // On each pair, whatever is placed there.
+};
+
+ModelSizes measure_models(const model_store::ModelCatalog& catalog) {
+  std::vector<placement::Model> models;
+  size_t stored_bytes = 0;
+  size_t working_bytes = 0;
+  for (const auto& [version_id, model] : catalog.get_versions()) {
+    stored_bytes += model->byte_count;
+    if (model->supply_memory.is_ok() && catalog.is_active(*model)) {
+      models.push_back({model->version->manifest.name, get_placed_bytes(*model)});
+      working_bytes = std::max(working_bytes, get_working_bytes(*model));
+    }
+  }
+  return {std::move(models), stored_bytes + working_bytes};
+}
+
 }  // namespace
 
 ModelPlacement::ModelPlacement(EventLoop& loop, const config::ServerConfig& config,
@@ -40,6 +59,15 @@ bool ModelPlacement::is_placed(const std::string& model_name) const {
   }
   return std::ranges::all_of(assignment_.pair_ids,
                              [this](const auto& entry) { return entry.second.size() == pairs_.size(); });
+}
+
+bool ModelPlacement::fits_all_models() const {
+  const ModelSizes sizes = measure_models(catalog_);
+  size_t byte_count = sizes.reserved_bytes;
+  for (const placement::Model& model : sizes.models) {
+    byte_count += model.byte_count;
+  }
+  return byte_count <= memory_bytes_;
 }
 
 size_t ModelPlacement::count_placed_models() const {
@@ -86,17 +114,8 @@ void ModelPlacement::update_assignment() {
   if (config_.location.party != Party::kLeader) {
     return;
   }
-  std::vector<placement::Model> models;
-  size_t stored_bytes = 0;
-  size_t working_bytes = 0;
-  for (const auto& [version_id, model] : catalog_.get_versions()) {
-    stored_bytes += model->byte_count;
-    if (model->supply_memory.is_ok() && catalog_.is_active(*model)) {
-      models.push_back({model->version->manifest.name, get_placed_bytes(*model)});
-      working_bytes = std::max(working_bytes, get_working_bytes(*model));
-    }
-  }
-  std::vector<placement::Pair> pairs = list_usable_pairs(stored_bytes + working_bytes);
+  auto [models, reserved_bytes] = measure_models(catalog_);
+  std::vector<placement::Pair> pairs = list_usable_pairs(reserved_bytes);
   if (models == models_ && pairs == pairs_) {
     return;
   }

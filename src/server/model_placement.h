@@ -19,6 +19,8 @@ class ModelPlacement {
   // Whether this pair keeps the model loaded without any demand. A name without an active version counts only while
   // every model is on every pair.
   bool is_placed(const std::string& model_name) const;
+  // Whether this server's memory holds every active version. Unlike is_placed(), it is known at a follower too.
+  bool fits_all_models() const;
 
   // The lesser of the two servers' session memory.
   void set_session_memory(size_t byte_count) { memory_bytes_ = byte_count - std::min(byte_count, source_bytes_); }

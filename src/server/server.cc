@@ -141,26 +141,25 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                            .on_join = on_join,
                            .has_live_session = [this] { return session_ != nullptr && session_->is_live(); }});
   // The inventory follows the store's first read.
-  model_store_.request_inventory(retention_timer_.bind_callback(
-      [this](const auto& /*inventory*/) { preload_weights(std::nullopt, context_.get_session_memory_bytes()); }));
+  model_store_.request_inventory(retention_timer_.bind_callback([this](const auto& /*inventory*/) {
+    if (placement_.fits_all_models()) {
+      preload_weights(std::nullopt);
+    }
+  }));
 }
 
-void Server::preload_weights(std::optional<ModelVersionId> previous_id, size_t free_bytes) {
+void Server::preload_weights(std::optional<ModelVersionId> previous_id) {
   const auto& versions = catalog_.get_versions();
-  const auto entry = std::find_if(
-      previous_id ? versions.upper_bound(*previous_id) : versions.begin(), versions.end(), [&](auto& next) {
-        return catalog_.is_active(*next.second) && placement_.is_placed(next.second->version->manifest.name) &&
-               next.second->get_first_scan_bytes() <= free_bytes;
-      });
+  const auto entry = std::find_if(previous_id ? versions.upper_bound(*previous_id) : versions.begin(), versions.end(),
+                                  [this](const auto& next) { return catalog_.is_active(*next.second); });
   if (entry == versions.end()) {
     return;
   }
-  auto retain_weights = [this, version_id = entry->first,
-                         remaining_bytes = free_bytes - entry->second->get_first_scan_bytes()](const auto& served) {
+  auto retain_weights = [this, version_id = entry->first](const auto& served) {
     if (served.is_ok()) {
       retained_weights_.push_back(*served);
     }
-    preload_weights(version_id, remaining_bytes);
+    preload_weights(version_id);
   };
   model_store_.get_shares().load_weights(entry->first, retention_timer_.bind_callback(retain_weights));
 }

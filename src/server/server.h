@@ -62,8 +62,8 @@ class Server {
  private:
   Server(config::ServerConfig config, const ServerResources& resources, size_t failed_check_count);
 
-  // Loads the versions after `previous_id` that the first session will need, one at a time, while it connects.
-  void preload_weights(std::optional<ModelVersionId> previous_id, size_t free_bytes);
+  // Loads the active versions after `previous_id`, one at a time, while the first session connects.
+  void preload_weights(std::optional<ModelVersionId> previous_id);
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   void start_session(Handshake handshake);
   void destroy_session();
