@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--latency-target-s", type=float, default=3)
     parser.add_argument("--dealers", type=int, default=0, help="0 checks the plan without dealers")
     parser.add_argument("--core-speed", type=float, default=1, help="as a run with dealers printed it")
+    parser.add_argument("--instruction-set", choices=("avx2", "avx512"), default="avx2", help="of this machine")
     parser.add_argument("--ot-ns", type=float, help="as a run without dealers printed it")
     parser.add_argument("--seed", type=int, default=1, help="seeds the arrivals")
     for name, default in HARDWARE_DEFAULTS.items():
@@ -47,6 +48,7 @@ def compare_plan(arguments: argparse.Namespace) -> None:
     target_s = arguments.latency_target_s
     flags = [f"--{name}={getattr(arguments, name.replace('-', '_'))}" for name in HARDWARE_DEFAULTS]
     flags += [f"--core-speed={arguments.core_speed}", f"--latency-target-s={target_s}"]
+    flags += [f"--instruction-set={arguments.instruction_set}"]
     flags += [f"--ot-ns={arguments.ot_ns}"] if arguments.ot_ns else []
 
     def compute_plan(*further_flags: str) -> Json:
