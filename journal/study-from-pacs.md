@@ -24,5 +24,6 @@ A PACS limits its matches, and need not say so. An option with the limit would b
 complete. So a day is split at the median of the Study Times that it has returned, which takes two further queries if nothing was truncated. Halving the clock instead would take 17 levels for a day with one study.
 Both parts include the time between them, in the PACS's own spelling. Adjacent ranges would lose `1010` between `100959.999999` and `101000` in a PACS that compares strings.
 
-What this cannot prove: a study without a time matches no range, and studies with one time cannot be divided. The command fails where it sees either in a truncated day. It does not see
-a silent truncation whose returned studies all have one time, or untimed studies that were all cut off.
+What this cannot prove: a study without a time matches no range, and studies with one time cannot be divided. The first version failed only where it saw either, and a tester's (a model's) untimed study
+was omitted with exit code 0. Now every truncated day fails, after its other rows, unless `--assume-study-times` states what no query can show. A second division, by prefixes of the Patient ID,
+would take about 90 queries per level and still miss empty and non-ASCII IDs. The command does not see a silent truncation whose returned studies all have one time, or that cuts off only untimed studies.

@@ -42,6 +42,7 @@ statistics' field would not do: it has `other` for both `FRONTAL` and `SWIMMERS`
 - A later image of a study takes one SERIES query, one IMAGE query per series, and one more transaction.
 - A receiver must keep its priority if the fields are empty. HL7 defaults an empty TQ1-9 to routine (recalled, not checked), which is why the segment is absent.
 - After a note with a long list, a PACS that ignores notes gives no evidence either way, so the message has only the minimum.
+- A PACS may truncate the listing silently, so a sent result that it lacks gets its own query. An image whose result is lost has no such remedy.
 - An expired or erased result no longer counts. A snapshot that nothing recognises as a restore can still lower a priority.
 
 ## Tests

@@ -156,6 +156,13 @@ def test_note_with_a_long_list_leaves_no_priority_of_a_rejected_image(site, obey
     assert site.read_priority(retake) == expected_priority
 
 
+def test_silently_truncated_listing_lowers_no_priority(site, monkeypatch):
+    site.send_first_image()
+    find_matches = site.index.find_matches
+    monkeypatch.setattr(site.index, "find_matches", lambda query: find_matches(query)[-1:])
+    assert site.send_retake() == "S"
+
+
 def test_failed_listing_of_the_study_sends_no_message(site):
     assert site.send_image(site.create_image("positive")) == "S"
     site.index.select_query_status = lambda query: 0xC000 if query.QueryRetrieveLevel == "SERIES" else SUCCESS

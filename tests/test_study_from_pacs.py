@@ -97,6 +97,7 @@ def test_killed_study_resumes_and_its_rows_equal_those_from_files(
 ):
     output = tmp_path / "study.csv"
     arguments = [*site.arguments, "--pacs", site.peer, "--study-dates", "20240228-20240301", "--output", output]
+    arguments.append("--assume-study-times")
     arguments += ["--move-address", f"127.0.0.1:{site.move_port}"] if operation == "move" else []
     # At this rate, the second image would take 1,000 s.
     slow_arguments = ["0.001" if argument == "1000" else argument for argument in arguments]
@@ -112,6 +113,14 @@ def test_killed_study_resumes_and_its_rows_equal_those_from_files(
     assert sum(row["status"] == "excluded" for row in site.expected_rows) == 1
     assert json.loads(site.orthanc.send_request("/statistics"))["CountInstances"] == SCAN_COUNT + 2
     assert list(tmp_path.iterdir()) == [output]
+
+
+def test_truncated_day_is_named_and_its_timed_studies_get_rows_with_lower_case_modalities(run_twinfer, site, tmp_path):
+    options = ["--pacs", site.peer, "--study-dates", "20240228", "--modalities", "cr,dx"]
+    result = run_twinfer(*site.arguments, *options, "--output", tmp_path / "study.csv", check=False)
+    assert result.returncode == 1 and "20240228: the PACS truncates the day's answer" in result.stderr
+    expected_rows = [row for row in site.expected_rows if int(row["patient_id"][1:]) % 3 == 0]
+    assert select_comparable_rows(tmp_path / "study.csv") == expected_rows
 
 
 def test_accession_number_is_no_pattern_and_an_unknown_one_is_named(run_twinfer, site, tmp_path):

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include "cli/command.h"
 #include "cli/study/pacs_study.h"
 #include "cli/study/study_run.h"
@@ -22,7 +24,11 @@ CLI::Option* add_pacs_options(CLI::App& command, PacsStudyOptions& pacs) {
         command.add_option("--accession-numbers", pacs.accession_file,
                            "The studies of a file with one number on each line"),
         command.add_option("--modalities", pacs.modalities, "Of the series to retrieve, or * (default: CR,DX)")
-            ->delimiter(','),
+            ->delimiter(',')
+            ->transform(
+                [](const std::string& term) { return absl::AsciiStrToUpper(absl::StripAsciiWhitespace(term)); }),
+        command.add_flag("--assume-study-times", pacs.assumes_study_times,
+                         "Every study has a Study Time, so a day whose answer the PACS truncates can be complete"),
         command.add_option("--ae-title", pacs.ae_title, "This command's AE title (default: TWINFER_STUDY)"),
         command.add_option("--move-address", pacs.move_address,
                            "Use C-MOVE, and listen on this HOST:PORT (default: C-GET)"),

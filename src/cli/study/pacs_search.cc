@@ -1,5 +1,7 @@
 #include "cli/study/pacs_search.h"
 
+#include <absl/strings/ascii.h>
+
 #include "gateway/core/image_identifiers.h"
 #include "imaging/dicom/attribute_fields.h"
 
@@ -85,12 +87,18 @@ struct DaySearch {
 
 }  // namespace
 
-Status find_studies_by_date(const QuerySender& send_query, const std::string& date, std::set<std::string>& study_uids) {
+Status find_studies_by_date(const QuerySender& send_query, const std::string& date, bool assumes_study_times,
+                            std::set<std::string>& study_uids) {
   DaySearch search = {send_query, date, study_uids};
   TWINFER_RETURN_IF_ERROR(search.search_range("", ""));
   if (search.is_truncated && !search.untimed_uids.empty()) {
     return Error{ErrorCode::kFailedPrecondition,
                  "the PACS truncates the day's answer, so further studies without a Study Time may be missing"};
+  }
+  if (search.is_truncated && !assumes_study_times) {
+    return Error{ErrorCode::kFailedPrecondition,
+                 "the PACS truncates the day's answer, so only the studies with a Study Time are certain to be found; "
+                 "raise its limit, or pass --assume-study-times if every study has one"};
   }
   return {};
 }
@@ -120,7 +128,7 @@ Result<std::vector<PacsImage>> list_study_images(const QuerySender& send_query, 
   std::vector<PacsImage> images;
   for (const std::unique_ptr<DcmDataset>& match : series) {
     const std::string series_uid = get_string(*match, DCM_SeriesInstanceUID);
-    const std::string modality = get_string(*match, DCM_Modality);
+    const std::string modality = absl::AsciiStrToUpper(get_string(*match, DCM_Modality));
     if (!modality.empty() && !modalities.contains(modality) && !modalities.contains(imaging::kAnyTerm)) {
       continue;
     }

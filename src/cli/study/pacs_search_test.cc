@@ -19,9 +19,10 @@ struct LimitedPacs {
   size_t query_count = 0;
   std::set<std::string> study_uids;
 
-  Status search_day() {
+  Status search_day(bool assumes_study_times = true) {
     EXPECT_TRUE(imaging::initialize_dcmtk().is_ok());
-    return find_studies_by_date(std::bind_front(&LimitedPacs::answer_query, this), kSearchedDate, study_uids);
+    return find_studies_by_date(std::bind_front(&LimitedPacs::answer_query, this), kSearchedDate, assumes_study_times,
+                                study_uids);
   }
 
   Result<gateway::QueryAnswer> answer_query(const char*, const gateway::QueryKeys& keys) {
@@ -69,8 +70,17 @@ TEST(PacsSearchTest, FindsEveryStudyWhetherOrNotThePacsAdmitsATruncation) {
 
 TEST(PacsSearchTest, CompleteDayTakesThreeQueries) {
   LimitedPacs pacs = {generate_study_times(200)};
-  EXPECT_TRUE(pacs.search_day().is_ok());
+  EXPECT_TRUE(pacs.search_day(/*assumes_study_times=*/false).is_ok());
   EXPECT_EQ(pacs.query_count, 3);
+}
+
+TEST(PacsSearchTest, TruncatedDayFailsSinceItMayHideAStudyWithoutATime) {
+  for (const Uint16 status : {STATUS_Success, STATUS_FIND_Cancel}) {
+    LimitedPacs pacs = {generate_study_times(20), 10, status};
+    pacs.times.emplace_back("");
+    EXPECT_FALSE(pacs.search_day(/*assumes_study_times=*/false).is_ok());
+    EXPECT_EQ(pacs.study_uids.size(), 20);
+  }
 }
 
 TEST(PacsSearchTest, FailsIfTheTimesCannotReachEveryStudy) {

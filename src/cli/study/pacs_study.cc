@@ -150,9 +150,10 @@ class PacsStudyRun {
       if (study_uids_.empty()) {
         scorer_.show_progress(selector_index_);
         const std::string& selector = selectors_[selector_index_++];
-        const auto find_studies =
-            options_.pacs.study_dates.empty() ? find_studies_by_accession_number : find_studies_by_date;
-        check_search(selector, find_studies(send_query, selector, study_uids_));
+        check_search(selector,
+                     options_.pacs.study_dates.empty()
+                         ? find_studies_by_accession_number(send_query, selector, study_uids_)
+                         : find_studies_by_date(send_query, selector, options_.pacs.assumes_study_times, study_uids_));
         continue;
       }
       const std::string study_uid = study_uids_.extract(study_uids_.begin()).value();

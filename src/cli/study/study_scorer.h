@@ -19,6 +19,7 @@ struct PacsStudyOptions {
   std::string ae_title = "TWINFER_STUDY";
   std::string move_address;
   std::string study_dates;
+  bool assumes_study_times = false;
   std::filesystem::path accession_file;
   std::vector<std::string> modalities = {"CR", "DX"};
   double max_rate = 5;

@@ -59,8 +59,7 @@ class Hl7Client final : public DestinationClient {
     }
     std::optional<PacsImages> pacs_images;
     if (!confirmed.report.skips_query && needs_pacs_images(**start, image.study_date)) {
-      TWINFER_ASSIGN_OR_RETURN(pacs_images,
-                               list_study_images(pacs_client_, confirmed.report.study_uid, confirmed.response_timeout));
+      TWINFER_ASSIGN_OR_RETURN(pacs_images, list_study_images(pacs_client_, **start, confirmed.response_timeout));
       const Result<bool> is_current = context_.queue.start_delivery(confirmed.report, reference);
       if (!check_queue_status(is_current.is_ok() ? Status() : is_current.get_error()) || !*is_current) {
         return false;

@@ -364,10 +364,17 @@ Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chr
   return !instances.empty();
 }
 
-Result<PacsImages> list_study_images(PacsClient& client, const std::string& study_uid, std::chrono::seconds timeout) {
+Result<PacsImages> list_study_images(PacsClient& client, const StudyState& study, std::chrono::seconds timeout) {
+  const std::string& study_uid = study.own_request.image.study_instance_uid();
   const QueryKeys series_keys = {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}};
   TWINFER_ASSIGN_OR_RETURN(const QueryMatches series_matches, query_pacs(client, "SERIES", series_keys, timeout));
   PacsImages images;
+  const auto add_images = [&](const std::string& series_uid, const QueryMatches& matches) {
+    for (const std::unique_ptr<DcmDataset>& match : matches) {
+      images.emplace(imaging::get_string(*match, DCM_SOPInstanceUID),
+                     PacsImage{series_uid, imaging::get_string(*match, DCM_ViewPosition)});
+    }
+  };
   for (const std::unique_ptr<DcmDataset>& series : series_matches) {
     if (const std::string modality = imaging::get_string(*series, DCM_Modality);
         modality == "SR" || modality == "KO" || modality == "PR") {
@@ -379,9 +386,14 @@ Result<PacsImages> list_study_images(PacsClient& client, const std::string& stud
                             {DCM_SOPInstanceUID, ""},
                             {DCM_ViewPosition, ""}};
     TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_pacs(client, "IMAGE", keys, timeout));
-    for (const std::unique_ptr<DcmDataset>& match : matches) {
-      images.emplace(imaging::get_string(*match, DCM_SOPInstanceUID),
-                     PacsImage{series_uid, imaging::get_string(*match, DCM_ViewPosition)});
+    add_images(series_uid, matches);
+  }
+  for (const StudyRequest& request : study.other_requests) {
+    const InstanceUids uids = {study_uid, request.image.series_instance_uid(), request.image.sop_instance_uid()};
+    if (request.is_started && !request.is_outdated && !images.contains(uids.sop_instance_uid)) {
+      TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches,
+                               find_instances(client, uids, {{DCM_ViewPosition, ""}}, timeout));
+      add_images(uids.series_instance_uid, matches);
     }
   }
   return images;
