@@ -17,9 +17,9 @@ so a retake lowered a true STAT.
 
 **A result counts only while the PACS confirms its image, and a message states a priority only if no unknown result could be higher.**
 
-The sender takes the study's lock, lists the study in the PACS, and computes two values: the highest confirmed priority, and a bound for the results that it cannot know or confirm.
-If the bound is higher, OBR-5 and OBR-27 are empty, TQ1 is absent, and an OBX has the minimum. The listing follows the lock, since a result that was sent between the two would be missing
-from it. Which queries are sent depends on no result. A study's first image needs none, nor does another model of that image with the same views.
+The sender takes the study's lock, queries the PACS for each sent image, and computes two values: the highest confirmed priority, and a bound for the results that it cannot know or confirm.
+If the bound is higher, OBR-5 and OBR-27 are empty, TQ1 is absent, and an OBX has the minimum. The queries follow the lock, since a result that was sent between the two would be missing
+from them. Which queries are sent depends on no result. A study's first image needs none, nor does another model of that image with the same views.
 
 The recheck now asks for View Position, and treats an excluded view as an absent image. That needs the image's own term, since a hospital can approve an unknown one. The
 statistics' field would not do: it has `other` for both `FRONTAL` and `SWIMMERS`.
@@ -39,10 +39,11 @@ statistics' field would not do: it has `other` for both `FRONTAL` and `SWIMMERS`
 
 ## Costs and limits
 
-- A later image of a study takes one SERIES query, one IMAGE query per series, and one more transaction.
+- A later image of a study takes one IMAGE query per earlier image, and one more transaction.
 - A receiver must keep its priority if the fields are empty. HL7 defaults an empty TQ1-9 to routine (recalled, not checked), which is why the segment is absent.
 - After a note with a long list, a PACS that ignores notes gives no evidence either way, so the message has only the minimum.
-- A PACS may truncate the listing silently, so a sent result that it lacks gets its own query. An image whose result is lost has no such remedy.
+- The first version confirmed the sent results by listing the whole study. A silently truncated listing then lowered the priority, and a refused one, as for a large CT series, withheld the
+  message. Now only a study that may have lost results is listed, and a failure only omits the priority. A silent truncation can still hide an image whose result is lost.
 - An expired or erased result no longer counts. A snapshot that nothing recognises as a restore can still lower a priority.
 
 ## Tests

@@ -156,16 +156,16 @@ def test_note_with_a_long_list_leaves_no_priority_of_a_rejected_image(site, obey
     assert site.read_priority(retake) == expected_priority
 
 
-def test_silently_truncated_listing_lowers_no_priority(site, monkeypatch):
+def test_silently_truncated_answer_lowers_no_priority(site, monkeypatch):
     site.send_first_image()
     find_matches = site.index.find_matches
     monkeypatch.setattr(site.index, "find_matches", lambda query: find_matches(query)[-1:])
     assert site.send_retake() == "S"
 
 
-def test_failed_listing_of_the_study_sends_no_message(site):
-    assert site.send_image(site.create_image("positive")) == "S"
-    site.index.select_query_status = lambda query: 0xC000 if query.QueryRetrieveLevel == "SERIES" else SUCCESS
+def test_failed_query_for_a_sent_result_sends_no_message(site):
+    positive_uid = site.send_first_image().SOPInstanceUID
+    site.index.select_query_status = lambda query: 0xC000 if query.get("SOPInstanceUID") == positive_uid else SUCCESS
     site.gateway.store_scans([retake := site.create_image("negative")])
     wait_until(lambda: "C000" in site.find_request(retake)["destinations"]["hl7"]["cause"], 120)
     assert site.receiver.find_messages(retake) == []
@@ -232,6 +232,9 @@ def test_priority_after_a_restore_is_stated_if_no_result_can_be_lost(private_sit
     site.lose_result(positive := site.create_image("positive"))
     assert send_scan(site.gateway, change_scan(positive, ViewPosition="LL")) == SKIPPED
     assert [site.send_retake(), site.send_retake()] == ["R", "R"]
+    site.index.select_query_status = lambda query: 0xC000 if query.QueryRetrieveLevel == "SERIES" else SUCCESS
+    assert site.send_retake() == ">=R"
+    site.index.select_query_status = lambda _: SUCCESS
 
     today = datetime.datetime.now(datetime.UTC)
     for day_count, expected_priority in [(-1, ">=R"), (2, "R")]:

@@ -1,4 +1,6 @@
 // Sends each result as one ORU^R01. See journal/destinations.md and journal/study-priority.md.
+#include <spdlog/spdlog.h>
+
 #include "gateway/delivery/destination_client.h"
 #include "gateway/delivery/mllp_client.h"
 #include "gateway/delivery/pacs_query.h"
@@ -57,15 +59,18 @@ class Hl7Client final : public DestinationClient {
     if (!check_queue_status(start.is_ok() ? Status() : start.get_error()) || !*start) {
       return false;
     }
-    std::optional<PacsImages> pacs_images;
-    if (!confirmed.report.skips_query && needs_pacs_images(**start, image.study_date)) {
-      TWINFER_ASSIGN_OR_RETURN(pacs_images, list_study_images(pacs_client_, **start, confirmed.response_timeout));
+    const std::vector<wire::ImageIdentifiers> sent_images = list_unconfirmed_images(**start);
+    const bool needs_listing = may_lack_results(**start, image.study_date);
+    PacsStudy pacs;
+    if (!confirmed.report.skips_query && (needs_listing || !sent_images.empty())) {
+      TWINFER_ASSIGN_OR_RETURN(pacs.sent_images, find_images(pacs_client_, sent_images, confirmed.response_timeout));
+      pacs.all_images = needs_listing ? try_list_images(confirmed) : std::nullopt;
       const Result<bool> is_current = context_.queue.start_delivery(confirmed.report, reference);
       if (!check_queue_status(is_current.is_ok() ? Status() : is_current.get_error()) || !*is_current) {
         return false;
       }
     }
-    const StudyPriority priority = compute_study_priority(findings_, **start, image.study_date, pacs_images);
+    const StudyPriority priority = compute_study_priority(findings_, **start, image.study_date, pacs);
     const std::string message =
         build_result_message(destination_.hl7_parties, get_model_findings(findings_, record.version->manifest.name),
                              record, image, priority);
@@ -76,6 +81,17 @@ class Hl7Client final : public DestinationClient {
   }
 
  private:
+  // A PACS may refuse to list a large series at every attempt, which must not withhold the result.
+  std::optional<PacsImages> try_list_images(const ConfirmedReport& confirmed) {
+    Result<PacsImages> images = list_study_images(pacs_client_, confirmed.report.study_uid, confirmed.response_timeout);
+    if (!images.is_ok()) {
+      spdlog::warn("cannot list the study of request {}, so its message may have no priority: {}",
+                   confirmed.report.record.id.to_hex(), images.get_error().message);
+      return std::nullopt;
+    }
+    return *std::move(images);
+  }
+
   const SiteFindings findings_ = select_findings(context_.config.findings, destination_);
   MllpClient receiver_{destination_, context_.tls_layers.at(destination_.table_name)};
 };

@@ -340,6 +340,14 @@ Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::Image
   return verdict;
 }
 
+void add_images(const QueryMatches& matches, PacsImages& images) {
+  for (const std::unique_ptr<DcmDataset>& match : matches) {
+    images.emplace(
+        imaging::get_string(*match, DCM_SOPInstanceUID),
+        PacsImage{imaging::get_string(*match, DCM_SeriesInstanceUID), imaging::get_string(*match, DCM_ViewPosition)});
+  }
+}
+
 ImageVerdict get_verdict(Result<ImageVerdict> verdict) {
   return verdict.is_ok() ? *std::move(verdict) : ImageVerdict{ImageState::kFailed, verdict.get_error().message};
 }
@@ -364,17 +372,10 @@ Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chr
   return !instances.empty();
 }
 
-Result<PacsImages> list_study_images(PacsClient& client, const StudyState& study, std::chrono::seconds timeout) {
-  const std::string& study_uid = study.own_request.image.study_instance_uid();
+Result<PacsImages> list_study_images(PacsClient& client, const std::string& study_uid, std::chrono::seconds timeout) {
   const QueryKeys series_keys = {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}};
   TWINFER_ASSIGN_OR_RETURN(const QueryMatches series_matches, query_pacs(client, "SERIES", series_keys, timeout));
   PacsImages images;
-  const auto add_images = [&](const std::string& series_uid, const QueryMatches& matches) {
-    for (const std::unique_ptr<DcmDataset>& match : matches) {
-      images.emplace(imaging::get_string(*match, DCM_SOPInstanceUID),
-                     PacsImage{series_uid, imaging::get_string(*match, DCM_ViewPosition)});
-    }
-  };
   for (const std::unique_ptr<DcmDataset>& series : series_matches) {
     if (const std::string modality = imaging::get_string(*series, DCM_Modality);
         modality == "SR" || modality == "KO" || modality == "PR") {
@@ -386,17 +387,25 @@ Result<PacsImages> list_study_images(PacsClient& client, const StudyState& study
                             {DCM_SOPInstanceUID, ""},
                             {DCM_ViewPosition, ""}};
     TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_pacs(client, "IMAGE", keys, timeout));
-    add_images(series_uid, matches);
-  }
-  for (const StudyRequest& request : study.other_requests) {
-    const InstanceUids uids = {study_uid, request.image.series_instance_uid(), request.image.sop_instance_uid()};
-    if (request.is_started && !request.is_outdated && !images.contains(uids.sop_instance_uid)) {
-      TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches,
-                               find_instances(client, uids, {{DCM_ViewPosition, ""}}, timeout));
-      add_images(uids.series_instance_uid, matches);
-    }
+    add_images(matches, images);
   }
   return images;
+}
+
+Result<PacsImages> find_images(PacsClient& client, std::span<const wire::ImageIdentifiers> images,
+                               std::chrono::seconds timeout) {
+  PacsImages found_images;
+  for (const wire::ImageIdentifiers& image : images) {
+    for (const std::string& series_uid : {image.series_instance_uid(), std::string()}) {
+      if (!found_images.contains(image.sop_instance_uid())) {
+        const InstanceUids uids = {image.study_instance_uid(), series_uid, image.sop_instance_uid()};
+        TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches,
+                                 find_instances(client, uids, {{DCM_ViewPosition, ""}}, timeout));
+        add_images(matches, found_images);
+      }
+    }
+  }
+  return found_images;
 }
 
 ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, const imaging::TermSet& views,

@@ -44,8 +44,10 @@ Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const Que
 Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chrono::seconds timeout);
 
 // The study's instances, except for the series of documents. Sends a SERIES query, and an IMAGE query for each series.
-// A PACS may truncate an answer silently, so each sent result of `study` that the answers lack gets a query of its own.
-Result<PacsImages> list_study_images(PacsClient& client, const StudyState& study, std::chrono::seconds timeout);
+Result<PacsImages> list_study_images(PacsClient& client, const std::string& study_uid, std::chrono::seconds timeout);
+// Those of `images` that the PACS has in any series of their study. Queries each by its UID.
+Result<PacsImages> find_images(PacsClient& client, std::span<const wire::ImageIdentifiers> images,
+                               std::chrono::seconds timeout);
 
 // Sends an IMAGE query and a STUDY query, because an SCP need not return the patient at the IMAGE level. Unless
 // the answer is in UTF-8, further STUDY queries let the PACS compare the patient's identifiers. A View Position that

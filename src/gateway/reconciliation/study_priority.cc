@@ -13,14 +13,6 @@ const model::Manifest& get_manifest(const StudyRequest& request) { return reques
 
 bool is_sent_result(const StudyRequest& request) { return request.is_started && !request.is_outdated; }
 
-// A study has no result from before its date. That date starts first in the time zone UTC+14.
-bool may_lack_results(const StudyState& study, const std::string& study_date) {
-  absl::Time start_time;
-  const bool has_date = absl::ParseTime("%E4Y%m%d%z", study_date + "+1400", &start_time, nullptr);
-  return study.has_damaged_request ||
-         (study.restore_time != WallTime() && !(has_date && start_time > absl::FromChrono(study.restore_time)));
-}
-
 // The message's own query has confirmed its image for its model's views.
 bool needs_confirmation(const StudyState& study, const StudyRequest& request) {
   const StudyRequest& own = study.own_request;
@@ -121,22 +113,36 @@ bool has_excluded_view(const wire::ImageIdentifiers& image, const std::string& v
          imaging::find_view_problem({.view_position = view_position}, views, "", /*allows_absence=*/true).has_value();
 }
 
-bool needs_pacs_images(const StudyState& study, const std::string& study_date) {
-  return may_lack_results(study, study_date) ||
-         std::ranges::any_of(study.other_requests, [&](const StudyRequest& request) {
-           return is_sent_result(request) && needs_confirmation(study, request);
-         });
+std::vector<wire::ImageIdentifiers> list_unconfirmed_images(const StudyState& study) {
+  std::vector<wire::ImageIdentifiers> images;
+  std::set<std::string> uids;
+  for (const StudyRequest& request : study.other_requests) {
+    if (is_sent_result(request) && needs_confirmation(study, request) &&
+        uids.insert(request.image.sop_instance_uid()).second) {
+      images.push_back(request.image);
+    }
+  }
+  return images;
+}
+
+// A study has no result from before its date. That date starts first in the time zone UTC+14.
+bool may_lack_results(const StudyState& study, const std::string& study_date) {
+  absl::Time start_time;
+  const bool has_date = absl::ParseTime("%E4Y%m%d%z", study_date + "+1400", &start_time, nullptr);
+  return study.has_damaged_request ||
+         (study.restore_time != WallTime() && !(has_date && start_time > absl::FromChrono(study.restore_time)));
 }
 
 StudyPriority compute_study_priority(const SiteFindings& findings, const StudyState& study,
-                                     const std::string& study_date, const std::optional<PacsImages>& pacs_images) {
+                                     const std::string& study_date, const PacsStudy& pacs) {
   WorklistPriority confirmed = compute_worklist_priority(findings, study.own_request.record);
   WorklistPriority bound =
-      may_lack_results(study, study_date) ? bound_lost_priority(findings, study, pacs_images) : confirmed;
+      may_lack_results(study, study_date) ? bound_lost_priority(findings, study, pacs.all_images) : confirmed;
   for (const StudyRequest& request : study.other_requests) {
     const bool is_checked = needs_confirmation(study, request);
-    if (is_sent_result(request) && !(is_checked && pacs_images && !is_confirmed(request, *pacs_images))) {
-      WorklistPriority& priority = (is_checked && !pacs_images) || may_be_rejected(study, request) ? bound : confirmed;
+    if (is_sent_result(request) && !(is_checked && pacs.sent_images && !is_confirmed(request, *pacs.sent_images))) {
+      WorklistPriority& priority =
+          (is_checked && !pacs.sent_images) || may_be_rejected(study, request) ? bound : confirmed;
       priority = std::max(priority, compute_worklist_priority(findings, request.record));
     }
   }

@@ -34,15 +34,25 @@ struct PacsImage {
 };
 using PacsImages = std::multimap<std::string, PacsImage>;  // By SOP instance UID.
 
+// The PACS's answers for one message.
+struct PacsStudy {
+  // For list_unconfirmed_images(). Absent if the PACS was not asked.
+  std::optional<PacsImages> sent_images;
+  // Every image of the study. Absent unless the PACS has listed them.
+  std::optional<PacsImages> all_images;
+};
+
 // Whether the PACS has corrected the View Position of `image` to `view_position`, which is outside `views`.
 bool has_excluded_view(const wire::ImageIdentifiers& image, const std::string& view_position,
                        const imaging::TermSet& views);
 
-// Whether compute_study_priority() depends on the PACS's images. Depends on no result. `study_date` is the image's.
-bool needs_pacs_images(const StudyState& study, const std::string& study_date);
+// These two select the queries, and depend on no result. `study_date` is that of the message's image.
+// The distinct images of the sent results that the message's own query has not confirmed.
+std::vector<wire::ImageIdentifiers> list_unconfirmed_images(const StudyState& study);
+bool may_lack_results(const StudyState& study, const std::string& study_date);
 
-// `findings` has only the destination's models. `pacs_images` is absent if the PACS was not asked.
+// `findings` has only the destination's models.
 StudyPriority compute_study_priority(const SiteFindings& findings, const StudyState& study,
-                                     const std::string& study_date, const std::optional<PacsImages>& pacs_images);
+                                     const std::string& study_date, const PacsStudy& pacs);
 
 }  // namespace twinfer::gateway

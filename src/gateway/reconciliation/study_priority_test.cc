@@ -39,7 +39,8 @@ class StudyPriorityTest : public ::testing::Test {
     return request;
   }
   std::pair<WorklistPriority, bool> compute_priority() const {
-    const StudyPriority priority = compute_study_priority(findings_, study_, "", PacsImages{{"image", {}}});
+    const StudyPriority priority =
+        compute_study_priority(findings_, study_, "", {.all_images = PacsImages{{"image", {}}}});
     return {priority.confirmed, priority.may_be_higher};
   }
 
@@ -77,11 +78,11 @@ TEST_F(StudyPriorityTest, AnotherModelOfTheImageNeedsThePacsOnlyForOtherViews) {
   study_.restore_time = {};
   study_.other_requests = {create_request("stat", true)};
   study_.other_requests[0].is_started = true;
-  EXPECT_FALSE(needs_pacs_images(study_, ""));
+  EXPECT_EQ(list_unconfirmed_images(study_).size(), 0);
   auto version = std::make_shared<model::ModelVersion>(*study_.other_requests[0].record.version);
   version->manifest.eligibility.views = {"PA"};
   study_.other_requests[0].record.version = version;
-  EXPECT_TRUE(needs_pacs_images(study_, ""));
+  EXPECT_EQ(list_unconfirmed_images(study_).size(), 1);
 }
 
 }  // namespace
