@@ -63,6 +63,25 @@ def test_truth_gives_both_aucs(onnx_path, run_compare, compute_logits, unseen_sc
     assert "expected only 0 and 1" in run_compare(onnx_path, "--truth", tmp_path / "truth.csv", check=False).stderr
 
 
+@pytest.mark.parametrize("header", [[], ["image,a,b,c"]])
+def test_truth_with_a_missing_first_image_is_refused(header, onnx_path, run_compare, unseen_scans, tmp_path):
+    (tmp_path / "truth.csv").write_text("\n".join([*header, "absent.png,0,1,0", f"{unseen_scans[0].name},1,0,0"]))
+    refusal = run_compare(onnx_path, "--truth", tmp_path / "truth.csv", check=False).stderr
+    assert f"row {len(header) + 1}: image 'absent.png' is neither" in refusal
+
+
+def test_truth_whose_row_index_names_an_image_is_refused(onnx_path, run_twinfer, unseen_scans, tmp_path):
+    (tmp_path / "numbered").mkdir()
+    for index in range(2):
+        (tmp_path / f"numbered/{index}.png").write_bytes(unseen_scans[index].read_bytes())
+    command = ["model", "compare", tmp_path / "model.twm", onnx_path, tmp_path / "numbered"]
+    (tmp_path / "truth.csv").write_text("image_id,a,b,c\n1,1,0,0\n0,0,1,0")
+    assert "2 scans" in run_twinfer(*command, "--truth", tmp_path / "truth.csv").stdout
+    (tmp_path / "truth.csv").write_text(",image_id,a,b,c\n0,1,1,0,0\n1,0,0,1,0")
+    refusal = run_twinfer(*command, "--truth", tmp_path / "truth.csv", check=False).stderr
+    assert "columns 1 and 2 name different images" in refusal
+
+
 @pytest.mark.usefixtures("onnx_path")
 def test_file_with_other_outputs_is_refused(run_compare, tmp_path):
     builder = GraphBuilder()

@@ -189,11 +189,27 @@ Result<std::vector<size_t>> find_score_columns(const Row& header, const Row& fir
   return columns;
 }
 
+// A number that names an image may be a row index, so no other column without a score may name another image.
+Status check_name_is_unambiguous(const Row& row, size_t name_column, const std::vector<size_t>& score_columns,
+                                 const ImageFinder& finder) {
+  for (size_t column = name_column + 1; column < row.size() && parse_number(row[name_column]); ++column) {
+    if (std::ranges::count(score_columns, column) == 0 && row[column] != row[name_column] &&
+        !finder.find_images(row[column]).empty()) {
+      return make_model_error(
+          "columns {} and {} name different images, '{}' and '{}'; remove one, or give the images' names their "
+          "extensions",
+          name_column + 1, column + 1, row[name_column], row[column]);
+    }
+  }
+  return {};
+}
+
 Status add_scan(const Row& row, size_t name_column, const std::vector<size_t>& score_columns, const ImageFinder& finder,
                 ExpectedScores& result) {
   const auto get_cell = [&](size_t column) { return column < row.size() ? row[column] : std::string(); };
   ExpectedScan& scan = result.scans.emplace_back();
   TWINFER_ASSIGN_OR_RETURN(scan.path, finder.resolve_name(get_cell(name_column)));
+  TWINFER_RETURN_IF_ERROR(check_name_is_unambiguous(row, name_column, score_columns, finder));
   for (const size_t column : score_columns) {
     const std::optional<Number> number = parse_number(get_cell(column));
     if (!number) {
@@ -213,10 +229,17 @@ Result<ExpectedScores> read_rows(const std::vector<Row>& rows, size_t named_inde
   };
   const auto is_number = [](const std::string& cell) { return parse_number(cell).has_value(); };
   const Row& named_row = rows[named_index];
+  const auto has_decimal_cell = [&](const Row& row) { return std::ranges::any_of(row, has_decimals); };
+  const bool has_only_integers = std::ranges::none_of(rows, has_decimal_cell);
+  const auto has_scores = [&](const Row& row) {
+    const auto is_label_missing = [&](const std::string& label) { return find_label_cell(row, label) == row.end(); };
+    return has_decimal_cell(row) ||
+           (has_only_integers && std::cmp_greater_equal(std::ranges::count_if(row, is_number), labels.size()) &&
+            std::ranges::any_of(labels, is_label_missing));
+  };
   // An earlier row with scores lacks its image, which add_scan() reports.
-  const size_t first_index = std::find_if(rows.begin(), rows.begin() + static_cast<ptrdiff_t>(named_index),
-                                          [&](const Row& row) { return std::ranges::any_of(row, has_decimals); }) -
-                             rows.begin();
+  const size_t first_index =
+      std::find_if(rows.begin(), rows.begin() + static_cast<ptrdiff_t>(named_index), has_scores) - rows.begin();
   const Row header = find_header(std::span(rows).first(first_index), labels);
   const size_t name_column = finder.find_name_column(named_row);
   TWINFER_ASSIGN_OR_RETURN(const auto score_columns, find_score_columns(header, named_row, name_column, labels));
