@@ -134,6 +134,21 @@ def test_mask_exceeds_the_size_of_heat_maps(compile_model, assert_masks, tmp_pat
     assert_masks(path, [mask], scans=scans[:1])
 
 
+def test_large_image_without_an_activation_is_a_heat_map(compile_model, run_twinfer, tmp_path):
+    size = 12 * SIZE
+    scans = generate_scans(tmp_path / "scans", 8, size, seed=4)
+    builder = GraphBuilder(input_shape=[1, 1, size, size])
+    features = builder.add_node("Relu", builder.add_convolution("image", 8, 1, 3, 3, pads=[1] * 4))
+    image = builder.add_convolution(features, 1, 8, 3, 3, pads=[1] * 4)
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features, 8), image)
+    compile_model(path, "--heat-maps", activation="none", calibration=scans[0].parent)
+    result = json.loads(run_twinfer("reference", tmp_path / "model.twm", scans[0], "--json").stdout)
+    pixels = np.asarray(Image.open(scans[0]), np.float32)[None, None] / 255
+    expected = create_session(path).run(None, {"image": pixels})[1][0, 0]
+    assert "masks" not in result
+    np.testing.assert_allclose(result["heat_maps"][image], expected, rtol=0, atol=0.15 * expected.std())
+
+
 @pytest.mark.parametrize(
     ("flags", "expected"),
     [

@@ -211,7 +211,8 @@ bool has_input_resolution(const Graph& graph, const GraphOutput& map) {
 }
 
 // Maps of probabilities are masks if the graph has no scores, if it upsamples them to the input's resolution, or if
-// they have too many cells for heat maps. The client then computes an activation that the graph omits.
+// they have that resolution and many cells. The client then computes an activation that the graph omits. Other values
+// have no threshold, so they are heat maps.
 Status select_masks(Graph& graph, std::span<const model::OutputActivation> declared) {
   const size_t score_output_count = graph.get_score_outputs().size();
   size_t element_count = 0;
@@ -233,14 +234,14 @@ Status select_masks(Graph& graph, std::span<const model::OutputActivation> decla
       return make_error(ErrorCode::kInvalidArgument,
                         "output '{}' has one channel, whose softmax is always 1; give it a sigmoid", map.name);
     }
-    if (needs_mask && !map.activation) {
+    if (score_output_count == 0 && !map.activation) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "output '{}' is a mask, and ends without a Softmax or Sigmoid. Give --output-activation sigmoid or softmax "
-          "for it, after those of any scores",
+          "for it",
           map.name);
     }
-    map.is_mask = needs_mask || (map.activation && has_input_resolution(graph, map) && has_upsampling);
+    map.is_mask = map.activation && (needs_mask || (has_input_resolution(graph, map) && has_upsampling));
   }
   std::stable_partition(maps.begin(), maps.end(), [](const GraphOutput& map) { return !map.is_mask; });
   return {};

@@ -150,10 +150,6 @@ Status rename_masks(model::Manifest& manifest, std::span<const std::string> labe
       output.map_labels[channel] = mask_count < labels.size() ? labels[mask_count] : output.map_labels[channel];
     }
   }
-  if (mask_count > model::kMaxMaskCount) {
-    return make_error(ErrorCode::kInvalidArgument, "the model has {} masks, above the limit of {}", mask_count,
-                      model::kMaxMaskCount);
-  }
   if (!labels.empty() && labels.size() != mask_count) {
     return make_error(ErrorCode::kInvalidArgument, "{} labels were given, but the model has {} masks", labels.size(),
                       mask_count);
@@ -204,20 +200,11 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
     class_count += graph.nodes[output.node].shape.get_element_count();
   }
   const auto maps = std::span(graph.outputs).subspan(manifest.outputs.size());
-  size_t element_count = class_count;
-  size_t mask_element_count = 0;
+  model::OutputSizes sizes{.score_count = class_count};
   for (const GraphOutput& map : maps) {
-    (map.is_mask ? mask_element_count : element_count) += graph.nodes[map.node].shape.get_element_count();
+    sizes.add_map(graph.nodes[map.node].shape, map.is_mask);
   }
-  if (element_count > model::kMaxOutputElementCount) {
-    return make_error(ErrorCode::kInvalidArgument, "the outputs{} have {} elements, above the limit of {}",
-                      maps.empty() ? "" : " and heat maps", element_count, model::kMaxOutputElementCount);
-  }
-  if (mask_element_count > model::kMaxMaskElementCount) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the masks have {} cells, above the limit of {}; output fewer or smaller ones",
-                      mask_element_count, model::kMaxMaskElementCount);
-  }
+  TWINFER_RETURN_IF_ERROR(model::validate_output_sizes(sizes));
   // Without scores, the labels name the channels of the masks.
   const std::vector<std::string> mask_labels =
       class_count == 0 ? std::exchange(manifest.labels, {}) : std::vector<std::string>();

@@ -11,6 +11,24 @@ inline constexpr size_t kMaxMaskCount = 64;
 // An overlay omits the mask with this label.
 inline constexpr char kBackgroundLabel[] = "background";
 
+// Up to kMaxMaskCount heat maps may have this many cells, instead of sharing kMaxOutputElementCount with the scores.
+inline constexpr size_t kMaxHeatMapElementCount = size_t{1} << 20;
+
+struct OutputSizes {
+  size_t score_count = 0;
+  size_t heat_map_count = 0;
+  size_t heat_map_element_count = 0;
+  size_t mask_count = 0;
+  size_t mask_element_count = 0;
+
+  void add_map(const ring::Shape& shape, bool is_mask) {
+    (is_mask ? mask_count : heat_map_count) += shape.channel_count;
+    (is_mask ? mask_element_count : heat_map_element_count) += shape.get_element_count();
+  }
+};
+
+Status validate_output_sizes(const OutputSizes& sizes);
+
 // Checks the masks' descriptions, and the size limits of all outputs. Requires one description per output.
 Status validate_masks(const Manifest& manifest);
 

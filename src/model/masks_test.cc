@@ -30,14 +30,24 @@ TEST(MasksTest, ResultHasProbabilitiesAreasAndIntegersWithOrWithoutScores) {
   }
 }
 
-TEST(MasksTest, OnlyMasksMayExceedTheLimitOfScoresAndHeatMaps) {
-  Manifest manifest = testing::build_segmentation_model(1, 224, /*has_scores=*/true).manifest;
+TEST(MasksTest, MasksMayHaveMoreCellsThanHeatMaps) {
+  Manifest manifest = testing::build_segmentation_model(1, 725, /*has_scores=*/true).manifest;
   EXPECT_TRUE(validate_manifest(manifest).is_ok());
   manifest.outputs.back().is_mask = false;
-  EXPECT_THAT(validate_manifest(manifest), IsError(ErrorCode::kInvalidArgument, "100355 elements, above the limit"));
+  EXPECT_THAT(validate_manifest(manifest), IsError(ErrorCode::kInvalidArgument, "2 heat maps with 1051250 cells"));
   manifest.outputs.back().is_mask = true;
   manifest.program.nodes[manifest.program.outputs.back().tensor].shape = {2048, 1025, 2};
   EXPECT_THAT(validate_manifest(manifest), IsError(ErrorCode::kInvalidArgument, "2 masks with 4198400 cells"));
+}
+
+TEST(MasksTest, OnlyFewHeatMapsMayExceedTheLimitOfTheScores) {
+  const auto is_valid = [](const OutputSizes& sizes) { return validate_output_sizes(sizes).is_ok(); };
+  EXPECT_TRUE(is_valid({.score_count = 768, .heat_map_count = 1000, .heat_map_element_count = 32000}));
+  EXPECT_FALSE(is_valid({.score_count = 769, .heat_map_count = 65, .heat_map_element_count = 32000}));
+  EXPECT_TRUE(is_valid({.score_count = 32768, .heat_map_count = 64, .heat_map_element_count = 1 << 20}));
+  EXPECT_FALSE(is_valid({.score_count = 32769}));
+  EXPECT_TRUE(is_valid({3, 1, 49, 1, kMaxMaskElementCount}));
+  EXPECT_FALSE(is_valid({3, 1, 65536, 1, kMaxMaskElementCount - 65535}));
 }
 
 TEST(MasksTest, InvalidDescriptionsAreRefused) {

@@ -218,7 +218,7 @@ inline constexpr int32_t kMaxSplineCoefficient = 1 << 28;  // In magnitude, of i
 inline constexpr size_t kMaxGatherAxisCount = 8;
 inline constexpr size_t kMaxGatherOffsetCount = 65536;  // Of all axes of one Gather.
 inline constexpr size_t kMaxOutputCount = 64;
-inline constexpr size_t kMaxOutputElementCount = 32768;          // Of the scores and heat maps.
+inline constexpr size_t kMaxOutputElementCount = 32768;          // Of the scores. See validate_output_sizes().
 inline constexpr size_t kMaxMaskElementCount = size_t{1} << 22;  // Of all masks, which only a manifest can tell apart.
 
 // Checks the size limits of one tensor.
