@@ -309,9 +309,10 @@ class Tuner {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the tolerance {} needs more precision than {}-bit rings hold: the predicted miss rate is "
                           "{:.1e} and must be at most {:.0e}, and the largest score error on {} scans is {:.3g}. Node "
-                          "'{}' adds the most error. Raise the tolerance",
+                          "'{}' adds the most error. Raise the tolerance to about {:.2g}",
                           tolerance_, max_ring_bits_, miss_rate, kMaxMissRate, errors.size(),
-                          summarize_errors(errors).max_score_error, graph_.nodes[allocation.noisiest_node].name);
+                          summarize_errors(errors).max_score_error, graph_.nodes[allocation.noisiest_node].name,
+                          find_reachable_tolerance(sensitivity, safe_factor * allocation.deviations));
       }
       // The steps grow, because the ratio differs between allocations.
       const double failed_factor = limits.error_factor;
@@ -324,6 +325,15 @@ class Tuner {
         limits.error_factor = std::sqrt(limits.error_factor * failed_factor);
       }
     }
+  }
+
+  double find_reachable_tolerance(const Sensitivity& sensitivity, const Eigen::VectorXd& deviations) const {
+    constexpr double kToleranceStep = 1.25;
+    double tolerance = kToleranceStep * tolerance_;
+    while (std::isfinite(tolerance) && compute_miss_rate(sensitivity.scores, deviations, tolerance) > kTargetMissRate) {
+      tolerance *= kToleranceStep;
+    }
+    return tolerance;
   }
 
   // The prediction ignores correlated errors, as in a flat region, and the Hessians fit the scans that they were
