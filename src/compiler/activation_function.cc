@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "compiler/float_kernels.h"
+
 namespace twinfer::compiler {
 
 ActivationFunction::ActivationFunction(Form form, double width, const ScalarFunction& compute_residual)
@@ -16,12 +18,6 @@ ActivationFunction::ActivationFunction(Form form, double width, const ScalarFunc
   max_residual_ = std::ranges::max(residuals_);
 }
 
-float ActivationFunction::locate_input(float value) const {
-  // In this order, NaN gives an index too.
-  return std::min<float>(kSegmentCount,
-                         std::max(0.0F, (is_rectifier() ? std::abs(value) : value) * segments_per_unit_));
-}
-
 double ActivationFunction::evaluate_residual(double value) const {
   const double position = std::clamp<double>(value * segments_per_unit_, 0, kSegmentCount);
   const auto index = static_cast<size_t>(position);
@@ -29,22 +25,11 @@ double ActivationFunction::evaluate_residual(double value) const {
 }
 
 void ActivationFunction::compute_values(std::span<const float> inputs, std::span<float> outputs) const {
-  const float rectifier_factor = is_rectifier() ? 1 : 0;
-  for (size_t element = 0; element < inputs.size(); ++element) {
-    const float position = locate_input(inputs[element]);
-    const auto index = static_cast<int>(position);
-    outputs[element] = rectifier_factor * std::max(inputs[element], 0.0F) + residuals_[index] +
-                       (residuals_[index + 1] - residuals_[index]) * (position - static_cast<float>(index));
-  }
+  interpolate_values({residuals_, segments_per_unit_, is_rectifier()}, inputs, outputs);
 }
 
 void ActivationFunction::compute_slopes(std::span<const float> inputs, std::span<float> slopes) const {
-  for (size_t element = 0; element < inputs.size(); ++element) {
-    const auto index = static_cast<int>(locate_input(inputs[element]));
-    const float slope = (residuals_[index + 1] - residuals_[index]) * segments_per_unit_;
-    const auto is_positive = static_cast<float>(inputs[element] >= 0);
-    slopes[element] = is_rectifier() ? is_positive * (1 + 2 * slope) - slope : is_positive * slope;
-  }
+  interpolate_slopes({residuals_, segments_per_unit_, is_rectifier()}, inputs, slopes);
 }
 
 }  // namespace twinfer::compiler

@@ -36,9 +36,6 @@ class ActivationFunction {
   void compute_slopes(std::span<const float> inputs, std::span<float> slopes) const;
 
  private:
-  // The index in `residuals_` of an input, with a fraction.
-  float locate_input(float value) const;
-
   Form form_;
   double width_;
   float segments_per_unit_;

@@ -6,6 +6,7 @@
 
 #include "compiler/float_bounds.h"
 #include "compiler/float_evaluator.h"
+#include "compiler/float_kernels.h"
 #include "compiler/rewrites.h"
 
 namespace twinfer::compiler {
@@ -41,14 +42,6 @@ struct Peaks {
   std::vector<Eigen::ArrayXd> scans;    // For each outlier, the largest magnitude of each activation. Otherwise empty.
 };
 
-Eigen::RowVectorXf find_channel_peaks(const Matrix& tensor) {
-  Eigen::RowVectorXf peak = Eigen::RowVectorXf::Zero(tensor.cols());
-  for (const auto& row : tensor.rowwise()) {
-    peak = peak.cwiseMax(row.cwiseAbs());
-  }
-  return peak;
-}
-
 Result<Peaks> measure_peaks(const Graph& graph, const CalibrationInputs& inputs, const OutlierLimit& outlier_limit) {
   Peaks peaks{.scans = std::vector<Eigen::ArrayXd>(inputs.count)};
   for (const GraphNode& node : graph.nodes) {
@@ -60,10 +53,15 @@ Result<Peaks> measure_peaks(const Graph& graph, const CalibrationInputs& inputs,
   const auto measure_scan = [&](size_t scan) {
     const std::vector<Matrix> tensors = evaluate_graph(graph, inputs.create_input(scan));
     std::vector<Eigen::RowVectorXf> channel_peaks(tensors.size());
-    std::ranges::transform(tensors, channel_peaks.begin(), find_channel_peaks);
-    const size_t invalid_node =
-        std::ranges::find_if(tensors, [](const Matrix& tensor) { return !std::isfinite(tensor.sum()); }) -
-        tensors.begin();
+    size_t invalid_node = tensors.size();
+    for (size_t index = tensors.size(); index-- > 0;) {
+      const Matrix& tensor = tensors[index];
+      channel_peaks[index].setZero(tensor.cols());
+      if (!raise_column_peaks(std::span(tensor.data(), tensor.size()),
+                              std::span(channel_peaks[index].data(), tensor.cols()))) {
+        invalid_node = index;
+      }
+    }
     Eigen::ArrayXd tensor_peaks(tensors.size());
     std::ranges::transform(channel_peaks, tensor_peaks.begin(), [](const auto& peak) { return peak.maxCoeff(); });
     if ((tensor_peaks > limits).any()) {

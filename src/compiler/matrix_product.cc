@@ -16,7 +16,6 @@ constexpr size_t kBlockRowCount = kLaneCount == 16 ? 8 : 6;
 constexpr size_t kPanelWidth = 2 * kLaneCount;
 // A panel of the right operand stays in the L1 cache, and a strip of the left one in the L2 cache.
 constexpr size_t kPanelDepth = 256;
-constexpr size_t kStripRowCount = 480;
 
 // Adds left (row_count x depth) * panel (depth x column_count) to `result`.
 HWY_NOINLINE void multiply_block(const float* left, size_t left_stride, const float* panel, size_t depth, float* result,
@@ -39,6 +38,14 @@ HWY_NOINLINE void multiply_block(const float* left, size_t left_stride, const fl
       sums[row][1] = hn::MulAdd(value, high, sums[row][1]);
     }
   }
+  if (row_count == kBlockRowCount && column_count == kPanelWidth) {
+#pragma GCC unroll 16
+    for (size_t index = 0; index < 2 * kBlockRowCount; ++index) {
+      float* target = result + index / 2 * result_stride + index % 2 * kLaneCount;
+      hn::StoreU(hn::Add(hn::LoadU(tag, target), sums[index / 2][index % 2]), tag, target);
+    }
+    return;
+  }
   HWY_ALIGN float block[kBlockRowCount][kPanelWidth];
 #pragma GCC unroll 8
   for (size_t row = 0; row < kBlockRowCount; ++row) {
@@ -48,6 +55,32 @@ HWY_NOINLINE void multiply_block(const float* left, size_t left_stride, const fl
   for (size_t row = 0; row < row_count; ++row) {
     for (size_t column = 0; column < column_count; ++column) {
       result[row * result_stride + column] += block[row][column];
+    }
+  }
+}
+
+// Copies `depth` rows of `width` elements of the right operand, and prefetches those of the next panel.
+HWY_INLINE void pack_panel(const float* source, size_t row_step, size_t column_step, size_t depth, size_t width,
+                           bool has_next_panel, float* panel) {
+  const Tag tag;
+  if (width == kPanelWidth && column_step == 1) {
+    for (size_t index = 0; index < 2 * depth; ++index) {
+      const float* elements = source + index / 2 * row_step + index % 2 * kLaneCount;
+      __builtin_prefetch(elements + (has_next_panel ? kPanelWidth : 0), 0, 2);
+      hn::Store(hn::LoadU(tag, elements), tag, panel + index * kLaneCount);
+    }
+    return;
+  }
+  if (width < kPanelWidth) {
+    std::fill_n(panel, depth * kPanelWidth, 0.0F);
+  }
+  // Each tile reads and writes whole cache lines.
+  constexpr size_t kTileDepth = 16;
+  for (size_t first_index = 0; first_index < depth; first_index += kTileDepth) {
+    for (size_t offset = 0; offset < width; ++offset) {
+      for (size_t index = first_index; index < HWY_MIN(first_index + kTileDepth, depth); ++index) {
+        panel[index * kPanelWidth + offset] = source[index * row_step + offset * column_step];
+      }
     }
   }
 }
@@ -65,18 +98,8 @@ void multiply_matrices(const Eigen::Ref<const Matrix>& left, const float* right,
       const size_t depth = HWY_MIN(kPanelDepth, total_depth - first_index);
       for (size_t column = 0; column < column_count; column += kPanelWidth) {
         const size_t width = HWY_MIN(kPanelWidth, column_count - column);
-        const float* source = right + first_index * row_step + column * column_step;
-        if (width < kPanelWidth) {
-          std::fill_n(panel, depth * kPanelWidth, 0.0F);
-        }
-        for (size_t index = 0; column_step == 1 && index < depth; ++index) {
-          std::copy_n(source + index * row_step, width, panel + index * kPanelWidth);
-        }
-        for (size_t offset = 0; column_step != 1 && offset < width; ++offset) {
-          for (size_t index = 0; index < depth; ++index) {
-            panel[index * kPanelWidth + offset] = source[index * row_step + offset * column_step];
-          }
-        }
+        pack_panel(right + first_index * row_step + column * column_step, row_step, column_step, depth, width,
+                   column + 2 * kPanelWidth <= column_count, panel);
         for (size_t row = first_row; row < end_row; row += kBlockRowCount) {
           multiply_block(left.data() + row * left.outerStride() + first_index, left.outerStride(), panel, depth,
                          result.data() + row * result.outerStride() + column, result.outerStride(),

@@ -5,6 +5,9 @@
 
 namespace twinfer::compiler {
 
+// A product reads `right` once for this many rows of `left`.
+inline constexpr size_t kStripRowCount = 480;
+
 // result += left * right, on the calling thread.
 void add_product(const Eigen::Ref<const Matrix>& left, const Eigen::Ref<const Matrix>& right,
                  Eigen::Ref<Matrix> result);

@@ -1,5 +1,6 @@
 #include "compiler/operations/convolution.h"
 
+#include "compiler/float_kernels.h"
 #include "compiler/matrix_product.h"
 #include "compiler/operations/windows.h"
 
@@ -21,21 +22,38 @@ bool is_matrix_product(const GraphNode& node, const ring::Shape& input_shape) {
          node.shape.width == input_shape.width;
 }
 
-// Calls `function(group, patches)` with one row per output position, whose columns match the weights' rows (im2col).
+// Calls `function(first_position, position_count)` for strips of the output, whose patches stay in the cache.
+template <typename Function>
+void visit_strips(const GraphNode& node, Function function) {
+  for (Index first = 0; first < node.get_position_count(); first += kStripRowCount) {
+    function(first, std::min<Index>(kStripRowCount, node.get_position_count() - first));
+  }
+}
+
+// Calls `function(group, first_position, patches)` with one row per output position, whose columns match the weights'
+// rows (im2col).
 template <typename Function>
 void visit_patches(const GraphNode& node, const ring::Shape& input_shape, const Matrix& input, Function function) {
+  Matrix patches;
   for (Index group = 0; group < node.group_count; ++group) {
     const auto channels = select_group(input, node, group);
     if (is_matrix_product(node, input_shape)) {
-      function(group, channels);
+      function(group, 0, channels);
       continue;
     }
-    Matrix patches = Matrix::Zero(node.get_position_count(), node.weights.rows());
-    visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
-      patches.row(position).segment(tap * channels.cols(), channels.cols()) = channels.row(source);
+    visit_strips(node, [&](Index first, Index count) {
+      patches.setZero(count, node.weights.rows());
+      visit_taps(node, input_shape, first, first + count, [&](Index position, Index tap, Index source) {
+        patches.row(position - first).segment(tap * channels.cols(), channels.cols()) = channels.row(source);
+      });
+      function(group, first, patches);
     });
-    function(group, patches);
   }
+}
+
+void add_row_product(const Matrix& left, Index left_row, const Matrix& right, Index right_row, Matrix& sums,
+                     Index row) {
+  add_elementwise_products(left.row(left_row).data(), right.row(right_row).data(), sums.cols(), sums.row(row).data());
 }
 
 bool is_depthwise(const GraphNode& node, const ring::Shape& input_shape) {
@@ -46,7 +64,7 @@ void propagate_convolution_gradient(const GraphNode& node, const ring::Shape& in
                                     Matrix& input_gradient) {
   if (is_depthwise(node, input_shape)) {
     visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
-      input_gradient.row(source) += gradient.row(position).cwiseProduct(node.weights.row(tap));
+      add_row_product(gradient, position, node.weights, tap, input_gradient, source);
     });
     return;
   }
@@ -57,10 +75,14 @@ void propagate_convolution_gradient(const GraphNode& node, const ring::Shape& in
                                  channels);
       continue;
     }
-    Matrix patches = Matrix::Zero(node.get_position_count(), node.weights.rows());
-    add_product_with_transpose(select_group(gradient, node, group), select_group(node.weights, node, group), patches);
-    visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
-      channels.row(source) += patches.row(position).segment(tap * channels.cols(), channels.cols());
+    Matrix patches;
+    visit_strips(node, [&](Index first, Index count) {
+      patches.setZero(count, node.weights.rows());
+      add_product_with_transpose(select_group(gradient, node, group).middleRows(first, count),
+                                 select_group(node.weights, node, group), patches);
+      visit_taps(node, input_shape, first, first + count, [&](Index position, Index tap, Index source) {
+        channels.row(source) += patches.row(position - first).segment(tap * channels.cols(), channels.cols());
+      });
     });
   }
 }
@@ -114,12 +136,13 @@ Matrix evaluate_convolution(const GraphNode& node, const ring::Shape& input_shap
   }
   if (is_depthwise(node, input_shape)) {
     visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
-      output.row(position) += input.row(source).cwiseProduct(node.weights.row(tap));
+      add_row_product(input, source, node.weights, tap, output, position);
     });
     return output;
   }
-  visit_patches(node, input_shape, input, [&](Index group, const Eigen::Ref<const Matrix>& patches) {
-    add_product(patches, select_group(node.weights, node, group), select_group(output, node, group));
+  visit_patches(node, input_shape, input, [&](Index group, Index first, const Eigen::Ref<const Matrix>& patches) {
+    add_product(patches, select_group(node.weights, node, group),
+                select_group(output, node, group).middleRows(first, patches.rows()));
   });
   return output;
 }
@@ -129,14 +152,14 @@ Matrix compute_weight_gradients(const GraphNode& node, const ring::Shape& input_
   if (is_depthwise(node, input_shape)) {
     Matrix gradients = Matrix::Zero(node.weights.rows(), node.weights.cols());
     visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
-      gradients.row(tap) += output_gradient.row(position).cwiseProduct(input.row(source));
+      add_row_product(output_gradient, position, input, source, gradients, tap);
     });
     return gradients.transpose();
   }
   Matrix gradients = Matrix::Zero(output_gradient.cols(), node.weights.rows());
   const Index row_count = gradients.rows() / node.group_count;
-  visit_patches(node, input_shape, input, [&](Index group, const Eigen::Ref<const Matrix>& patches) {
-    add_product(select_group(output_gradient, node, group).transpose(), patches,
+  visit_patches(node, input_shape, input, [&](Index group, Index first, const Eigen::Ref<const Matrix>& patches) {
+    add_product(select_group(output_gradient, node, group).middleRows(first, patches.rows()).transpose(), patches,
                 gradients.middleRows(group * row_count, row_count));
   });
   return gradients;

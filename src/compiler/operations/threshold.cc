@@ -25,10 +25,15 @@ class ThresholdOperation final : public ElementwiseOperation {
   void apply_slopes(const NodeContext& context, InactiveSlopes inactive_slopes, Matrix& gradient) const override {
     const Matrix& input = context.get_input();
     Matrix is_active(input.rows(), input.cols());
+    const float* lower = context.node.limits.row(0).data();
+    const float* upper = context.node.limits.row(1).data();
     for (Eigen::Index position = 0; position < input.rows(); ++position) {
-      const auto values = input.row(position).array();
-      is_active.row(position) =
-          (values > context.node.limits.row(0).array() && values < context.node.limits.row(1).array()).cast<float>();
+      // Arithmetic instead of branches, which would be unpredictable.
+      for (Eigen::Index channel = 0; channel < input.cols(); ++channel) {
+        const float value = input(position, channel);
+        is_active(position, channel) =
+            static_cast<float>(static_cast<int>(value > lower[channel]) & static_cast<int>(value < upper[channel]));
+      }
     }
     const float slope =
         is_active.isZero(0) ? inactive_slopes.without_active_elements : inactive_slopes.with_active_elements;
