@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import json
+import math
 import os
 import re
 import shutil
@@ -434,21 +435,16 @@ def test_a_model_that_exceeds_the_memory_limit_is_refused_with_a_limit_that_serv
         assert parse_logits(served) == parse_logits(run_twinfer("reference", model, *scans, "--json").stdout)
 
 
-@pytest.mark.parametrize("dealer_count", [2, 0])
-def test_a_small_model_with_a_huge_plan_is_refused_within_the_memory_limit(
-    run_twinfer, start_cluster, tmp_path, dealer_count
-):
-    # Each tap of a pool is one gate.
+def create_pool_graph(pool_count, tap_count):
+    """Each tap of a pool is one gate."""
+    window = {"kernel_shape": [1, tap_count], "pads": [0, tap_count // 2] * 2}
     pools = [
-        helper.make_node(
-            "MaxPool", [f"layer{index}"], [f"layer{index + 1}"], kernel_shape=[1, 4095], pads=[0, 2047] * 2
-        )
-        for index in range(4)
+        helper.make_node("MaxPool", [f"layer{index}"], [f"layer{index + 1}"], **window) for index in range(pool_count)
     ]
-    graph = helper.make_graph(
+    return helper.make_graph(
         [
             *pools,
-            helper.make_node("Flatten", ["layer4"], ["flat"]),
+            helper.make_node("Flatten", [f"layer{pool_count}"], ["flat"]),
             helper.make_node("Gemm", ["flat", "weights"], ["logits"]),
         ],
         "pools",
@@ -456,11 +452,60 @@ def test_a_small_model_with_a_huge_plan_is_refused_within_the_memory_limit(
         [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, 8])],
         [helper.make_tensor("weights", TensorProto.FLOAT, [256, 8], [index % 7 / 500 for index in range(256 * 8)])],
     )
-    model = compile_graph(run_twinfer, tmp_path, graph, 0)
+
+
+def create_wide_graph():
+    return helper.make_graph(
+        [
+            helper.make_node("Flatten", ["image"], ["flat"]),
+            helper.make_node("Gemm", ["flat", "first"], ["hidden"]),
+            helper.make_node("Relu", ["hidden"], ["active"]),
+            helper.make_node("Gemm", ["active", "second"], ["logits"]),
+        ],
+        "wide",
+        [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 1, 16, 16])],
+        [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, 8])],
+        [
+            helper.make_tensor(name, TensorProto.FLOAT, shape, [index % 7 / 5000 for index in range(math.prod(shape))])
+            for name, shape in (("first", [256, 6000]), ("second", [6000, 8]))
+        ],
+    )
+
+
+@pytest.mark.parametrize("dealer_count", [2, 0])
+def test_a_small_model_with_a_huge_plan_is_refused_within_the_memory_limit(
+    run_twinfer, start_cluster, tmp_path, dealer_count
+):
+    model = compile_graph(run_twinfer, tmp_path, create_pool_graph(4, 4095), 0)
     with start_cluster(dealers=dealer_count, round_trip_ms=0, server_set="memory_limit_mib=256") as cluster:
         result = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", check=False)
         assert cluster.read_memory_mib("pair0-party0", "VmHWM") < 256
         assert "above the 32 MiB that are an eighth of memory_limit_mib" in result.stderr
+
+
+@pytest.mark.parametrize("dealer_count", [2, 0])
+@pytest.mark.parametrize("cause", ["the share has", "the model's plan may take"])
+def test_the_refusal_of_a_large_share_or_plan_names_a_limit_that_serves_it(
+    run_twinfer, start_cluster, tmp_path, dealer_count, cause
+):
+    graph = create_wide_graph() if "share" in cause else create_pool_graph(1, 127)
+    model = compile_graph(run_twinfer, tmp_path, graph, 0)
+    cluster_flags = {"dealers": dealer_count, "round_trip_ms": 0}
+    with start_cluster(**cluster_flags, server_set="memory_limit_mib=32") as cluster:
+        refusal = run_twinfer("model", "publish", model, "--cluster", cluster.file, check=False).stderr
+    assert cause in refusal
+    needed_mib = int(re.search(r"needs memory_limit_mib = (\d+)", refusal)[1])
+    plan_flags = ["--json", "--peak-rate", 0.01, "--latency-target-s", 60, "--server-cores", 64]
+    plan = json.loads(run_twinfer("plan", model, *plan_flags).stdout)
+    assert (plan if dealer_count else plan["two_party"])["server_memory_limit_mib"] >= needed_mib
+    if dealer_count:
+        cluster_flags["dealer_set"] = f"memory_limit_mib={plan['dealer_memory_limit_mib']}"
+    Image.linear_gradient("L").save(scan := tmp_path / "scan.png")
+    with start_cluster(**cluster_flags, server_set=f"memory_limit_mib={needed_mib}") as cluster:
+        cluster.publish_model(model)
+        flags = ["--cluster", cluster.file, "--model", graph.name, "--json"]
+        served = run_twinfer("infer", scan, *flags).stdout
+    assert parse_logits(served) == parse_logits(run_twinfer("reference", model, scan, "--json").stdout)
 
 
 def test_plan_adds_the_recovery_from_packet_loss(run_twinfer, write_model):

@@ -4,18 +4,24 @@
 #include <unistd.h>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 
 #include "cli/command.h"
 #include "cli/field_output.h"
+#include "cli/planned_model.h"
 #include "cli/vendor_runtime.h"
 #include "model/label_digest.h"
 #include "model/model_file.h"
 #include "model/publication.h"
+#include "server/context.h"
 
 namespace twinfer::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// Each core generates OTs in memory of its own.
+constexpr size_t kAssumedServerCoreCount = 64;
 
 struct PublishOptions : VendorOptions {
   std::filesystem::path model_path;
@@ -80,6 +86,28 @@ Result<std::array<model::ModelShare, 2>> prepare_shares(const PublishOptions& op
   return model::prepare_publication(options.model_path, model, target, options.needs_new_version, get_system_random());
 }
 
+// A server refuses a share or a plan above its limit before it builds the plan, so it cannot name a sufficient limit.
+Error add_sufficient_memory_limit(Error error, const model::CompiledModel& model,
+                                  const config::ClusterConfig& cluster) {
+  if (!absl::StrContains(error.message, "memory_limit_mib") ||
+      absl::StrContains(error.message, "needs memory_limit_mib")) {
+    return error;
+  }
+  const Hardware hardware{.round_trip_ms = static_cast<double>(cluster.link.round_trip_ms),
+                          .bandwidth_mbit_s = static_cast<double>(cluster.link.bandwidth_mbit_s),
+                          .latency_target_s = cluster.link.latency_target_ms / 1e3,
+                          .server_core_count = kAssumedServerCoreCount};
+  if (const auto planned = create_planned_model(model, server::get_mode(cluster), hardware); planned.is_ok()) {
+    error.message += fmt::format(
+        "\nWithout other versions, the model needs memory_limit_mib = {} on a server with up to {} cores. `twinfer "
+        "plan` "
+        "gives the limit for a full pool",
+        ring::divide_rounding_up(get_least_server_memory_bytes(**planned, hardware), size_t{1} << 20),
+        kAssumedServerCoreCount);
+  }
+  return error;
+}
+
 Status run_publish(const PublishOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto model, model::read_model_file(options.model_path));
   TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
@@ -88,7 +116,11 @@ Status run_publish(const PublishOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto shares, prepare_shares(options, model, runtime->describe_target(listing)));
   const ModelVersionId version_id = shares[0].version->id;
   warn_of_other_labels(listing, model.manifest.name, model::compute_label_digest(model.manifest));
-  TWINFER_ASSIGN_OR_RETURN(auto report, runtime->publish_version(shares));
+  Result<client::ServerReport> upload = runtime->publish_version(shares);
+  if (!upload.is_ok()) {
+    return add_sufficient_memory_limit(upload.get_error(), model, runtime->get_cluster());
+  }
+  client::ServerReport report = *std::move(upload);
   if (options.activates) {
     client::Baseline baseline = std::move(listing.baseline);
     TWINFER_ASSIGN_OR_RETURN(listing, runtime->list_models());

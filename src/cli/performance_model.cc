@@ -159,8 +159,13 @@ double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware) {
                       predict_dealer_cpu_s(cost, hardware) / hardware.dealer_core_count);
 }
 
-size_t get_default_pool_bundle_count(const ScanCost& cost) {
-  return cost.generation_bytes == 0 ? config::ServerConfig().pool_bundle_count : config::kGeneratedPoolBundleCount;
+size_t get_planned_pool_bundle_count(const ScanCost& cost, const Hardware& hardware) {
+  // A pool outlasts bursts. The default count of a transformer's bundles would last ten minutes, and take 80 GiB.
+  constexpr double kMaxPoolDurationS = 60;
+  const size_t default_count =
+      cost.generation_bytes == 0 ? config::ServerConfig().pool_bundle_count : config::kGeneratedPoolBundleCount;
+  return static_cast<size_t>(std::clamp<double>(std::ceil(kMaxPoolDurationS * predict_pair_capacity(cost, hardware)),
+                                                admission::kStudyScanCount + 1, default_count));
 }
 
 // A pair is two queues. Scans wait for each other's online phase. They wait for bundles and weight masks only once the
@@ -178,12 +183,12 @@ double predict_pair_rate(const ScanCost& cost, const Hardware& hardware, size_t 
   const auto get_shared_rate = [=](double capacity_per_s, double wait_s) {
     return get_max_arrival_rate(subset_size * capacity_per_s, wait_s) / subset_size;
   };
-  return std::min(
-      {(cost.generation_bytes == 0 ? kMaxPairUtilisation : kMaxGeneratingPairUtilisation) * capacity,
-       get_shared_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
-       get_shared_rate(capacity, max_wait_s + kUsablePoolShare * get_default_pool_bundle_count(cost) / capacity),
-       // Each running scan holds a slot for at least the idle latency.
-       kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});
+  return std::min({(cost.generation_bytes == 0 ? kMaxPairUtilisation : kMaxGeneratingPairUtilisation) * capacity,
+                   get_shared_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
+                   get_shared_rate(capacity, max_wait_s + kUsablePoolShare *
+                                                              get_planned_pool_bundle_count(cost, hardware) / capacity),
+                   // Each running scan holds a slot for at least the idle latency.
+                   kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});
 }
 
 }  // namespace twinfer::cli

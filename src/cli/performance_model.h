@@ -51,7 +51,8 @@ double compute_pair_capacity_bound(const ScanCost& cost, const Hardware& hardwar
 // Scans per second at saturation, whatever the latency.
 double predict_pair_capacity(const ScanCost& cost, const Hardware& hardware);
 double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware);
-size_t get_default_pool_bundle_count(const ScanCost& cost);
+// At most a server's default. A server fills its pool only as far as its memory limit allows.
+size_t get_planned_pool_bundle_count(const ScanCost& cost, const Hardware& hardware);
 // The highest rate of Poisson arrivals per pair at which the p99 latency of `pair_count` pairs is within the target; 0
 // if none is.
 double predict_pair_rate(const ScanCost& cost, const Hardware& hardware, size_t pair_count);

@@ -12,6 +12,7 @@
 #include "gateway/spool/admission.h"
 #include "model/contract.h"
 #include "model/model_file.h"
+#include "protocol/plan_memory.h"
 #include "server/context.h"
 #include "supply/two_party_source/two_party_source.h"
 
@@ -52,9 +53,9 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const auto mask_bytes = static_cast<double>(model.get_mask_memory_bytes());
   const double bundle_bytes =
       (cost.bundle_bytes[0] + cost.bundle_bytes[1]) / 2.0 + mask_bytes / options.hardware.scans_per_weight_mask;
-  const double pool_bytes = get_default_pool_bundle_count(cost) * bundle_bytes;
-  const double triple_bytes =
-      config::kTriplesPerPoolBundle * get_default_pool_bundle_count(cost) * model.cost.triple_bytes;
+  const size_t pool_count = get_planned_pool_bundle_count(cost, options.hardware);
+  const double pool_bytes = pool_count * bundle_bytes;
+  const double triple_bytes = config::kTriplesPerPoolBundle * pool_count * model.cost.triple_bytes;
   const size_t order_count = 3 * supply::get_max_orders_per_role(options.hardware.server_core_count);
   const double running_bytes = running_count * (model.tiled->scan_memory_bytes + bundle_bytes) + 2 * mask_bytes +
                                order_count * model.cost.order_memory_bytes;
@@ -62,14 +63,16 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const double session_bytes = model.served->byte_count + model.served->loaded_bytes + source_bytes +
                                std::max({2 * pool_bytes, 2 * triple_bytes / admission::kTripleMemoryFraction,
                                          pool_bytes + triple_bytes + running_bytes});
-  return server::get_needed_memory_limit(static_cast<size_t>(session_bytes), 0);
+  return std::max(server::get_needed_memory_limit(static_cast<size_t>(session_bytes), 0),
+                  get_least_server_memory_bytes(model, options.hardware));
 }
 
 // Half of a dealer's limit caches the weight masks of its pairs, which have two during a rotation.
 double predict_dealer_memory_bytes(const protocol::Plan& plan, size_t pair_count, size_t dealer_count) {
   const size_t dealers_per_pair = std::min(2 * dealer::DealerClient::kDealersPerRegion, dealer_count);
   const double served_pair_count = std::ceil(static_cast<double>(pair_count * dealers_per_pair) / dealer_count);
-  return 2 * 2 * served_pair_count * plan.weights_memory_bytes;
+  return std::max<double>(2 * 2 * served_pair_count * plan.weights_memory_bytes,
+                          protocol::get_memory_limit_for_plan(plan.peak_memory_bytes));
 }
 
 Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mode, const PlanOptions& options) {

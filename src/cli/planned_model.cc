@@ -1,6 +1,7 @@
 #include "cli/planned_model.h"
 
 #include "config/link_table.h"
+#include "server/model_admission.h"
 
 namespace twinfer::cli {
 
@@ -18,6 +19,10 @@ Result<std::shared_ptr<const supply::SuppliedModel>> create_planned_model(const 
   TWINFER_ASSIGN_OR_RETURN(auto served, model_store::create_served_model(std::move(share), mode, {.link = link}));
   return supply::create_supplied_model(std::move(served), {}, {ot::find_published_parameters(hardware.lpn_table_mib)},
                                        hardware.server_core_count);
+}
+
+size_t get_least_server_memory_bytes(const supply::SuppliedModel& model, const Hardware& hardware) {
+  return server::get_least_memory_limit(model, {}, {ot::find_published_parameters(hardware.lpn_table_mib)});
 }
 
 }  // namespace twinfer::cli

@@ -12,4 +12,7 @@ Result<std::shared_ptr<const supply::SuppliedModel>> create_planned_model(const 
                                                                           protocol::Mode mode,
                                                                           const Hardware& hardware);
 
+// The least memory_limit_bytes at which such a server accepts the model, and runs one scan at a time.
+size_t get_least_server_memory_bytes(const supply::SuppliedModel& model, const Hardware& hardware);
+
 }  // namespace twinfer::cli

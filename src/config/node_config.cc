@@ -113,6 +113,8 @@ NodeConfig read_node_keys(TableReader& table, Role role) {
   table.read_integer("io_thread_count", node.io_thread_count, 0, 256);
   if (role == Role::kServer) {
     node.memory_limit_bytes = get_default_server_memory_bytes();
+  } else if (role == Role::kDealer) {
+    node.memory_limit_bytes = std::max(node.memory_limit_bytes, get_default_server_memory_bytes());
   }
   table.read_mebibytes("memory_limit_mib", node.memory_limit_bytes);
   table.read_integer("max_connection_count", node.max_connection_count, 1, 1 << 20);

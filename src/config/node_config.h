@@ -22,7 +22,7 @@ struct NodeConfig {
 
   size_t worker_thread_count = 0;               // 0 selects one per available core.
   size_t io_thread_count = 0;                   // In addition to the workers, which also do I/O.
-  size_t memory_limit_bytes = size_t{3} << 30;  // A server's file defaults to get_default_server_memory_bytes().
+  size_t memory_limit_bytes = size_t{3} << 30;  // A file's default follows get_default_server_memory_bytes().
   size_t max_connection_count = 4096;
   Duration handshake_timeout = std::chrono::seconds(5);
   std::string log_level = "info";

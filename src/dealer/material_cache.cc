@@ -21,7 +21,7 @@ size_t get_max_mask_bytes(size_t memory_limit_bytes) { return memory_limit_bytes
 
 bool fits_dealer_memory(const protocol::Plan& plan, size_t memory_limit_bytes) {
   return plan.weights_memory_bytes <= get_max_mask_bytes(memory_limit_bytes) &&
-         plan.memory_bytes <= protocol::get_max_plan_bytes(memory_limit_bytes);
+         plan.peak_memory_bytes <= protocol::get_max_plan_bytes(memory_limit_bytes);
 }
 
 MaterialCache::MaterialCache(size_t memory_limit_bytes)

@@ -259,10 +259,9 @@ class LayoutWriter {
     const bool is_server = node.role == "server";
     const std::string organisation = is_server ? fmt::format("operator{}", node.party) : "dealer-operator";
     toml::table file{{"address_overrides", address_overrides}};
-    if (is_server) {
-      const size_t byte_count = config::get_default_server_memory_bytes() / (2 * options_.pair_count);
-      file.insert("memory_limit_mib", static_cast<int64_t>(std::max(byte_count, kMinServerMemoryBytes) >> 20));
-    }
+    const size_t byte_count = std::max(config::get_default_server_memory_bytes() / (2 * options_.pair_count),
+                                       is_server ? kMinServerMemoryBytes : config::NodeConfig().memory_limit_bytes);
+    file.insert("memory_limit_mib", static_cast<int64_t>(byte_count >> 20));
     TWINFER_RETURN_IF_ERROR(write_node_file(node, organisation, is_server ? Role::kServer : Role::kDealer,
                                             std::move(file),
                                             is_server ? options_.server_settings : options_.dealer_settings));

@@ -14,25 +14,38 @@ unsigned select_word_bits(const ProgramAnalysis& analysis) {
   return std::ranges::max(analysis.widths, {}, &TensorWidths::ring_bits).ring_bits > 32 ? 64 : 32;
 }
 
-std::shared_ptr<const Plan> lower_program(model::Program source, const ProgramAnalysis& analysis, Mode mode,
-                                          const LinkProfile& link, size_t expression_bytes) {
+Result<std::shared_ptr<const Plan>> lower_program(model::Program source, const ProgramAnalysis& analysis, Mode mode,
+                                                  const LinkProfile& link, size_t max_memory_bytes) {
+  PlanMemoryAccount account(source);
+  TWINFER_RETURN_IF_ERROR(check_plan_memory(account.update_peak(0), max_memory_bytes));
   LoweringContext context{analysis, PlanBuilder(std::move(source), mode, link, select_word_bits(analysis))};
   PlanBuilder& builder = context.builder;
   const model::Program& program = builder.get_program();
   context.values.resize(program.nodes.size());
   for (; context.node_index < program.nodes.size(); ++context.node_index) {
     if (context.node_index == 0 || context.get_ring_bits() > 0) {
+      account.reserve_node(context.node_index);
+      // A spline builds the gates of those that run in its flights.
+      if (std::holds_alternative<model::Spline>(context.get_node().operation)) {
+        for (const model::TensorIndex index : builder.get_cost_model().list_parallel_gates(context.node_index)) {
+          account.reserve_node(index);
+        }
+      }
+      TWINFER_RETURN_IF_ERROR(check_plan_memory(account.update_peak(builder.get_memory_bytes()), max_memory_bytes));
       builder.begin_node(context.node_index);
       context.values[context.node_index] = visit_lowering(
           context.get_node(),
           [&](const auto& lowering, const auto& operation) { return lowering.lower_node(operation, context); });
+      account.release_node(context.node_index);
     }
   }
   for (const model::Output& output : program.outputs) {
     builder.begin_node(output.tensor);
     builder.add_output(store_output(builder, context.values[output.tensor], output.ring_bits));
   }
-  return std::move(builder).finish_plan(expression_bytes);
+  const size_t peak_bytes = account.update_peak(builder.get_memory_bytes());
+  TWINFER_RETURN_IF_ERROR(check_plan_memory(peak_bytes, max_memory_bytes));
+  return std::move(builder).finish_plan(account.get_expression_bytes(), peak_bytes);
 }
 
 Status check_matrix_rings(const model::Program& program, const ProgramAnalysis& analysis) {
@@ -69,9 +82,7 @@ Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mod
   if (mode == Mode::kPair) {
     TWINFER_RETURN_IF_ERROR(check_matrix_rings(program, analysis));
   }
-  const PlanMemoryBound bound = bound_plan_memory(program);
-  TWINFER_RETURN_IF_ERROR(check_plan_memory(bound.total_bytes, max_memory_bytes));
-  return lower_program(std::move(program), analysis, mode, link, bound.expression_bytes);
+  return lower_program(std::move(program), analysis, mode, link, max_memory_bytes);
 }
 
 }  // namespace twinfer::protocol

@@ -114,7 +114,8 @@ struct Plan {
   model::Digest digest{};
 
   // Upper bounds on memory, for admission.
-  size_t memory_bytes = 0;  // Of the plan itself.
+  size_t memory_bytes = 0;       // Of the plan itself.
+  size_t peak_memory_bytes = 0;  // The least `max_memory_bytes` that create_plan() accepts.
   std::vector<ScanBuffer> scan_buffers;
   size_t weights_memory_bytes = 0;  // One OpenedWeights or DealerWeightMask.
 
@@ -125,7 +126,7 @@ struct Plan {
 std::vector<unsigned> derive_ring_bits(const model::Program& program);
 
 // Validates `program`, which may come from an untrusted source. Fails with kResourceExhausted, before it builds
-// anything, if the plan could take more than `max_memory_bytes`.
+// a node with which the plan could take more than `max_memory_bytes`.
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode = Mode::kDealer,
                                                 size_t max_memory_bytes = SIZE_MAX, const LinkProfile& link = {});
 

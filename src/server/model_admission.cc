@@ -1,11 +1,15 @@
 #include "server/model_admission.h"
 
-#include "supply/supplied_model.h"
+#include "protocol/plan_memory.h"
 
 namespace twinfer::server {
 namespace {
 
 constexpr uint64_t kMaxWeightCreditBytes = uint64_t{64} << 20;
+
+size_t get_input_share_bytes(const protocol::Plan& plan) {
+  return plan.program.nodes[0].shape.get_element_count() * sizeof(uint32_t);
+}
 
 }  // namespace
 
@@ -50,9 +54,8 @@ model_store::ModelCheck create_model_check(const config::ServerConfig& config, c
                                            const supply::GenerationParameters& parameters) {
   const size_t source_bytes = get_source_memory_bytes(config, options, parameters);
   return [=, limit_bytes = config.node.memory_limit_bytes](const model_store::StoredModels& models) -> Status {
-    const ring::Shape& input_shape = models.back()->plan->program.nodes[0].shape;
-    TWINFER_RETURN_IF_ERROR(model::validate_input_share(input_shape));
-    const size_t input_bytes = input_shape.get_element_count() * sizeof(uint32_t);
+    const protocol::Plan& plan = *models.back()->plan;
+    TWINFER_RETURN_IF_ERROR(model::validate_input_share(plan.program.nodes[0].shape));
     // The new plan also takes memory from the scans of the stored versions.
     size_t stored_bytes = source_bytes;
     size_t scan_bytes = 0;
@@ -64,7 +67,7 @@ model_store::ModelCheck create_model_check(const config::ServerConfig& config, c
         return model->supply_memory.get_error();
       }
     }
-    const size_t needed_bytes = get_needed_memory_limit(stored_bytes + scan_bytes, input_bytes);
+    const size_t needed_bytes = get_needed_memory_limit(stored_bytes + scan_bytes, get_input_share_bytes(plan));
     if (needed_bytes > limit_bytes) {
       return make_error(ErrorCode::kResourceExhausted,
                         "the model needs memory_limit_mib = {} beside {} stored versions, and the server has {}",
@@ -72,6 +75,25 @@ model_store::ModelCheck create_model_check(const config::ServerConfig& config, c
     }
     return {};
   };
+}
+
+size_t get_least_memory_limit(const supply::SuppliedModel& model, const pipeline::Options& options,
+                              const supply::GenerationParameters& parameters) {
+  const model_store::StoredModel& stored = *model.served;
+  const protocol::Plan& plan = *stored.plan;
+  const size_t parameter_bytes = model::get_share_parameter_bytes(plan.program);
+  size_t plan_bytes = stored.byte_count + stored.loaded_bytes - parameter_bytes;
+  size_t session_bytes = stored.byte_count + stored.loaded_bytes + model.get_minimum_memory_bytes();
+  if (model.generation != nullptr) {
+    const supply::TriplePlan& triples = *model.generation->triples;
+    const lattice::TripleScheme& scheme = *triples.get_scheme();
+    plan_bytes += std::max(scheme.mask_schedule.bound_memory() + scheme.bundle_schedule.bound_memory(),
+                           triples.get_matrices().bound_schedule_bytes());
+    session_bytes += supply::get_generation_memory_bytes(parameters, options);
+  }
+  return std::max({kMemoryPerShareByte * (parameter_bytes + model::kMaxShareHeaderBytes),
+                   protocol::get_memory_limit_for_plan(std::max(plan_bytes, plan.peak_memory_bytes)),
+                   get_needed_memory_limit(session_bytes, get_input_share_bytes(plan))});
 }
 
 }  // namespace twinfer::server

@@ -101,7 +101,8 @@ TEST(ModelAdmissionTest, TheAccountCoversWhatTheAllocatorCounts) {
       const auto tiled = pipeline::create_tiled_model(served->party_model, {});
       const size_t total_bytes = count_allocated_bytes() - initial_bytes;
       EXPECT_LE(plan_bytes, served->plan->memory_bytes);
-      EXPECT_LE(served->plan->memory_bytes, protocol::bound_plan_memory(programs[index]).total_bytes);
+      EXPECT_LE(served->plan->memory_bytes, served->plan->peak_memory_bytes);
+      EXPECT_LE(served->plan->peak_memory_bytes, protocol::bound_plan_memory(programs[index]).total_bytes);
       EXPECT_LE(total_bytes - plan_bytes, served->loaded_bytes);
     }
   }
@@ -118,6 +119,16 @@ TEST(ModelAdmissionTest, APlanOrGraphAboveTheLimitIsRefusedInBothModes) {
       EXPECT_EQ(error.code, ErrorCode::kResourceExhausted);
       EXPECT_THAT(error.message, HasSubstr("above the 64 MiB"));
     }
+  }
+}
+
+TEST(ModelAdmissionTest, OnlyTheNodeUnderConstructionCountsWithItsBound) {
+  const model::Program program = create_chain({4, 4, 1}, model::Requantize{32, 12, 17}, 300);
+  for (const Mode mode : {Mode::kDealer, Mode::kPair}) {
+    const size_t peak_bytes = (*protocol::create_plan(program, mode))->peak_memory_bytes;
+    EXPECT_LT(peak_bytes, protocol::bound_plan_memory(program).total_bytes * 3 / 4);
+    EXPECT_TRUE(protocol::create_plan(program, mode, peak_bytes).is_ok());
+    EXPECT_EQ(protocol::create_plan(program, mode, peak_bytes - 1).get_error().code, ErrorCode::kResourceExhausted);
   }
 }
 

@@ -18,8 +18,6 @@ constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
 constexpr int kPreparationTargetCount = 10;
 // From a session's start. By then it has loaded the versions that it needs.
 constexpr Duration kWeightRetentionTime = std::chrono::seconds(10);
-// A share file and its parsed copy are outside the memory account, which leaves a third of the limit for them.
-constexpr size_t kMemoryPerShareByte = 6;
 // Of `link_rate_mbit_s`, for uploads and copies of shares while scans run. They may use the same network interface.
 constexpr double kShareTransferFraction = 0.125;
 

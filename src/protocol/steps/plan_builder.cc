@@ -41,6 +41,11 @@ PlanBuilder::PlanBuilder(model::Program program, Mode mode, const LinkProfile& l
 
 void PlanBuilder::begin_node(model::TensorIndex node_index) { node_index_ = node_index; }
 
+size_t PlanBuilder::get_memory_bytes() const {
+  return plan_->memory_bytes + kChunkSizeBytes * (plan_->chunk_byte_counts[kRole1].size() +
+                                                  pair_bundle_.guard_chunk_byte_counts[kRole1].size());
+}
+
 void PlanBuilder::add_gate(const Gate& gate, const std::vector<Expression>& inputs) {
   transcript_.add_gate(gate, inputs.size(), std::ranges::any_of(inputs, has_offset));
   plan_->memory_bytes += gate.get_memory_bytes();
@@ -97,6 +102,7 @@ void PlanBuilder::add_dealer_action(DealerAction action) {
   for (const BufferIndex buffer : action.buffers) {
     ++layout_->dealer_buffers[buffer].use_count;
   }
+  plan_->memory_bytes += kDealerActionBytes + action.buffers.capacity() * sizeof(BufferIndex);
   layout_->dealer_actions.push_back(std::move(action));
 }
 
@@ -359,8 +365,9 @@ void PlanBuilder::compute_digest() {
   plan_->digest = transcript_.get_digest();
 }
 
-std::shared_ptr<const Plan> PlanBuilder::finish_plan(size_t expression_bytes) && {
-  plan_->memory_bytes += expression_bytes;
+std::shared_ptr<const Plan> PlanBuilder::finish_plan(size_t expression_bytes, size_t peak_memory_bytes) && {
+  plan_->peak_memory_bytes = peak_memory_bytes;
+  plan_->memory_bytes = get_memory_bytes() + expression_bytes;
   compute_costs();
   sort_stages();
   compute_buffer_lifetimes();

@@ -25,6 +25,7 @@ class PlanBuilder {
   // Each step has a form for either word type. See visit_word_type().
   unsigned get_word_bits() const { return plan_->word_bits; }
   const GateBackend& get_backend() const { return backend_; }
+  size_t get_memory_bytes() const;  // Of the gates, stages and chunks so far.
   const CostModel& get_cost_model() const { return cost_model_; }
   // For gates of the current node that run in the same flights, on `element_count` elements in total.
   CostWeights get_weights(size_t element_count) const { return cost_model_.get_weights(node_index_, element_count); }
@@ -68,7 +69,7 @@ class PlanBuilder {
   Tensor add_input();
   void add_output(const Tensor& tensor);
   // See PlanMemoryBound for `expression_bytes`.
-  std::shared_ptr<const Plan> finish_plan(size_t expression_bytes) &&;
+  std::shared_ptr<const Plan> finish_plan(size_t expression_bytes, size_t peak_memory_bytes) &&;
 
  private:
   Material add_material(size_t block_count, ByRole<size_t> bytes_per_block);
