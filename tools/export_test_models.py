@@ -6,7 +6,7 @@ Example: tools/export_test_models.py --scans SCANS --output MODELS
 SCANS holds train/<label>/ and test/<label>/ for the labels normal, bacterial and viral.
 
 ResNet-18 and ResNet-50 have pretrained ImageNet weights, from Hugging Face. The others are trained on SCANS for a
-fixed time, because random weights hide quantization error. Those of FINE_TUNED_NAMES start from ImageNet weights, and
+fixed time or step count, because random weights hide quantization error. Those of FINE_TUNED_NAMES start from ImageNet weights, and
 have one binary score per label. The U-Net learns which pixels of a blurred scan are bright. All take 3x224x224 pixels
 in [0, 1] and end in logits. Each export is compared with PyTorch.
 
@@ -107,14 +107,20 @@ def compute_logits(network: nn.Module, gray_images: Tensor) -> Tensor:
     return logits.float()
 
 
-def train_network(network: nn.Module, name: str, scans: Path, duration_s: float) -> None:
-    images, targets = load_split(scans / "train", IMAGE_SIZE)
+def train_network(network: nn.Module, name: str, arguments: argparse.Namespace) -> None:
+    images, targets = load_split(arguments.scans / "train", IMAGE_SIZE)
     class_weights = len(targets) / (len(LABELS) * torch.bincount(targets))
     optimizer = torch.optim.AdamW(network.parameters(), weight_decay=0.05, fused=True)
     network.train()
     start_time = time.monotonic()
     step_count = 0
-    while (progress := (time.monotonic() - start_time) / duration_s) < 1:
+
+    def get_progress() -> float:
+        if arguments.training_step_count:
+            return float(step_count / arguments.training_step_count)
+        return float((time.monotonic() - start_time) / arguments.training_duration_s)
+
+    while (progress := get_progress()) < 1:
         warmup = min(1.0, 0.01 + progress / 0.15)
         optimizer.param_groups[0]["lr"] = PEAK_LEARNING_RATES[name] * warmup * (1 + math.cos(math.pi * progress)) / 2
         indices = torch.randint(len(images), (BATCH_SIZE,))
@@ -143,7 +149,7 @@ def print_accuracy(network: nn.Module, scans: Path) -> None:
     print(f"test accuracy {(predictions == targets).float().mean():.1%}", file=sys.stderr)
 
 
-def create_network(name: str, scans: Path, duration_s: float) -> nn.Module:
+def create_network(name: str, arguments: argparse.Namespace) -> nn.Module:
     if name in PRETRAINED_NAMES:
         return NormalizedNetwork(timm.create_model(f"hf_hub:{PRETRAINED_NAMES[name]}", pretrained=True)).eval()
     network: nn.Module
@@ -157,9 +163,9 @@ def create_network(name: str, scans: Path, duration_s: float) -> nn.Module:
     for module in network.modules():
         if isinstance(module, nn.Conv2d):
             module.weight.data = module.weight.data.contiguous(memory_format=torch.channels_last)
-    train_network(network, name, scans, duration_s)
+    train_network(network, name, arguments)
     if name != UNET_NAME:
-        print_accuracy(network, scans)
+        print_accuracy(network, arguments.scans)
     return network
 
 
@@ -168,7 +174,9 @@ def check_export(network: nn.Module, path: Path, scans: Path) -> None:
     images = load_split(scans / "test", IMAGE_SIZE)[0][::20].expand(-1, 3, -1, -1).contiguous()
     with torch.no_grad():
         expected = network(images).numpy()
-    session = onnxruntime.InferenceSession(path)
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = torch.get_num_threads()
+    session = onnxruntime.InferenceSession(path, options)
     error = max(
         abs(session.run(None, {"image": image[None].numpy()})[0][0] - logits).max()
         for image, logits in zip(images, expected, strict=True)
@@ -185,13 +193,14 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True, help="directory for NAME.onnx")
     parser.add_argument("--models", nargs="+", choices=names, default=names, help="networks to export")
     parser.add_argument("--training-duration-s", type=float, default=180, help="per trained network")
+    parser.add_argument("--training-step-count", type=int, help="replaces the duration, for repeatable weights")
     arguments = parser.parse_args()
 
     arguments.output.mkdir(parents=True, exist_ok=True)
     for name in arguments.models:
         print(name, file=sys.stderr)
         torch.manual_seed(0)
-        network = create_network(name, arguments.scans, arguments.training_duration_s)
+        network = create_network(name, arguments)
         for is_dynamo in (False, True):
             path = arguments.output / f"{name}{'_dynamo' * is_dynamo}.onnx"
             torch.onnx.export(

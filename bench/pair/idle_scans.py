@@ -15,9 +15,14 @@ from pathlib import Path
 
 from harness.json_lines import Json
 from harness.programs import DEFAULT_BINARY, Program
-from sampled_cluster import SampledCluster, start_cluster
+from sampled_cluster import Sample, SampledCluster, start_cluster
 
 GATEWAY_TIMEOUT_S = 600
+GROUPS = ("leader", "follower")
+
+
+def get_mean_increase(first: Sample, last: Sample, counter: str) -> float:
+    return sum(last.sum_counter(group, counter) - first.sum_counter(group, counter) for group in GROUPS) / len(GROUPS)
 
 
 def time_gateway_scan(cluster: SampledCluster, scan: Path) -> float:
@@ -48,7 +53,13 @@ def measure_model(program: Program, model: Path, arguments: argparse.Namespace) 
             first = cluster.take_sample()
             latencies_s = []
             for scan in scans[: arguments.scan_count]:
-                latencies_s.append(round(cluster.classify_scan(scan), 2))
+                before = cluster.take_sample()
+                result = program.run_json_command(
+                    "infer", scan, "--cluster", cluster.file, "--model", cluster.model_name
+                )
+                after = cluster.take_sample()
+                cluster.compare_with_reference(scan, result)
+                latencies_s.append(round(result["latency_s"], 2))
                 cluster.wait_until_idle()
             last = cluster.take_sample()
             gateway_latency_s = time_gateway_scan(cluster, scans[arguments.scan_count])
@@ -56,18 +67,21 @@ def measure_model(program: Program, model: Path, arguments: argparse.Namespace) 
             cluster.print_logs()
             raise
 
-    def get_mean_increase(counter: str) -> float:
-        increases = (last.sum_counter(group, counter) - first.sum_counter(group, counter) for group in groups)
-        return sum(increases) / len(groups) / len(latencies_s)
-
-    groups = ("leader", "follower")
+    report = program.run_json_command("model", "inspect", model)
+    costs = report if arguments.dealers else report["two_party"]
+    online_bytes = costs["peer_bytes_per_scan" if arguments.dealers else "online_bytes_per_scan"]
     return {
         "model": model.stem,
         "latencies_s": latencies_s,
         "gateway_s": round(gateway_latency_s, 2),
-        "mb": round(get_mean_increase("peer_sent_bytes_total") / 1e6),
-        "core_s": round(get_mean_increase("cpu_s"), 1),
-        "peak_gib": round(max(last.sum_counter(group, "peak_resident_bytes") for group in groups) / 2**30, 1),
+        "mb": round(get_mean_increase(first, last, "peer_sent_bytes_total") / len(latencies_s) / 1e6),
+        "core_s": round(get_mean_increase(first, last, "cpu_s") / len(latencies_s), 1),
+        "flights": costs["flight_count"],
+        "online_mb": round(online_bytes / 1e6),
+        "predicted_s": round(costs["predicted_latency_s"], 1),
+        "mb_during_last_scan": round(get_mean_increase(before, after, "peer_sent_bytes_total") / 1e6),
+        "core_s_during_last_scan": round(get_mean_increase(before, after, "cpu_s"), 1),
+        "peak_gib": round(max(last.sum_counter(group, "peak_resident_bytes") for group in GROUPS) / 2**30, 1),
         "bundles": first.sum_counter("leader", "pool_bundle_count"),
         "publish_s": round(publication_s),
         "fill_s": round(first.time_s - start_time_s),
