@@ -509,7 +509,7 @@ def test_the_refusal_of_a_large_share_or_plan_names_a_limit_that_serves_it(
         refusal = run_twinfer("model", "publish", model, "--cluster", cluster.file, check=False).stderr
     assert cause in refusal
     needed_mib = int(re.search(r"needs memory_limit_mib = (\d+)", refusal)[1])
-    plan_flags = ["--json", "--peak-rate", 0.01, "--latency-target-s", 60, "--server-cores", 64]
+    plan_flags = ["--json", "--peak-rate", 0.01, "--latency-target-s", 60, "--server-cores", 64, "--lpn-table-mib", 32]
     plan = json.loads(run_twinfer("plan", model, *plan_flags).stdout)
     assert (plan if dealer_count else plan["two_party"])["server_memory_limit_mib"] >= needed_mib
     if dealer_count:

@@ -22,6 +22,7 @@ using Json = nlohmann::ordered_json;
 
 // Each core generates OTs in memory of its own.
 constexpr size_t kAssumedServerCoreCount = 64;
+constexpr size_t kLargestLpnTableMib = 32;
 
 struct PublishOptions : VendorOptions {
   std::filesystem::path model_path;
@@ -96,7 +97,8 @@ Error add_sufficient_memory_limit(Error error, const model::CompiledModel& model
   const Hardware hardware{.round_trip_ms = static_cast<double>(cluster.link.round_trip_ms),
                           .bandwidth_mbit_s = static_cast<double>(cluster.link.bandwidth_mbit_s),
                           .latency_target_s = cluster.link.latency_target_ms / 1e3,
-                          .server_core_count = kAssumedServerCoreCount};
+                          .server_core_count = kAssumedServerCoreCount,
+                          .lpn_table_mib = kLargestLpnTableMib};
   if (const auto planned = create_planned_model(model, server::get_mode(cluster), hardware); planned.is_ok()) {
     error.message += fmt::format(
         "\nWithout other versions, the model needs memory_limit_mib = {} on a server with up to {} cores. `twinfer "

@@ -22,7 +22,7 @@ Result<std::shared_ptr<const supply::SuppliedModel>> create_planned_model(const 
 }
 
 size_t get_least_server_memory_bytes(const supply::SuppliedModel& model, const Hardware& hardware) {
-  return server::get_least_memory_limit(model, {}, {ot::find_published_parameters(hardware.lpn_table_mib)});
+  return server::get_least_memory_limit(model, {}, {&select_ot_parameters(hardware)});
 }
 
 }  // namespace twinfer::cli

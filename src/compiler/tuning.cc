@@ -309,10 +309,10 @@ class Tuner {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the tolerance {} needs more precision than {}-bit rings hold: the predicted miss rate is "
                           "{:.1e} and must be at most {:.0e}, and the largest score error on {} scans is {:.3g}. Node "
-                          "'{}' adds the most error. Raise the tolerance to about {:.2g}",
+                          "'{}' adds the most error. {}",
                           tolerance_, max_ring_bits_, miss_rate, kMaxMissRate, errors.size(),
                           summarize_errors(errors).max_score_error, graph_.nodes[allocation.noisiest_node].name,
-                          find_reachable_tolerance(sensitivity, safe_factor * allocation.deviations));
+                          advise_on_tolerance(sensitivity, safe_factor * allocation.deviations));
       }
       // The steps grow, because the ratio differs between allocations.
       const double failed_factor = limits.error_factor;
@@ -327,13 +327,16 @@ class Tuner {
     }
   }
 
-  double find_reachable_tolerance(const Sensitivity& sensitivity, const Eigen::VectorXd& deviations) const {
+  std::string advise_on_tolerance(const Sensitivity& sensitivity, const Eigen::VectorXd& deviations) const {
     constexpr double kToleranceStep = 1.25;
-    double tolerance = kToleranceStep * tolerance_;
-    while (std::isfinite(tolerance) && compute_miss_rate(sensitivity.scores, deviations, tolerance) > kTargetMissRate) {
-      tolerance *= kToleranceStep;
+    constexpr int kMaxStepCount = 16;
+    for (int step_count = 1; step_count <= kMaxStepCount; ++step_count) {
+      if (const double tolerance = tolerance_ * std::pow(kToleranceStep, step_count);
+          compute_miss_rate(sensitivity.scores, deviations, tolerance) <= kTargetMissRate) {
+        return fmt::format("Raise the tolerance to about {:.2g}", tolerance);
+      }
     }
-    return tolerance;
+    return "Raise the tolerance, or check the float model: tiny changes of that node's result change its scores";
   }
 
   // The prediction ignores correlated errors, as in a flat region, and the Hessians fit the scans that they were
