@@ -5,10 +5,10 @@ Needs torch, torchvision, timm, onnx, onnxruntime and pillow.
 Example: tools/export_test_models.py --scans SCANS --output MODELS
 SCANS holds train/<label>/ and test/<label>/ for the labels normal, bacterial and viral.
 
-ResNet-18 and ResNet-50 have pretrained ImageNet weights, from Hugging Face. The others are trained on SCANS for a
-fixed time or step count, because random weights hide quantization error. Those of FINE_TUNED_NAMES start from ImageNet weights, and
-have one binary score per label. The U-Net learns which pixels of a blurred scan are bright. All take 3x224x224 pixels
-in [0, 1] and end in logits. Each export is compared with PyTorch.
+ResNet-18 and ResNet-50 have pretrained ImageNet weights, from Hugging Face. The others are trained on SCANS for a fixed
+time or step count, because random weights hide quantization error. Those of FINE_TUNED_NAMES start from ImageNet
+weights, and have one binary score per label. The U-Net learns which pixels of a blurred scan are bright. All take
+3x224x224 pixels in [0, 1] and end in logits. Each export is compared with PyTorch.
 
 NAME.onnx comes from the TorchScript exporter, and NAME_dynamo.onnx from PyTorch's default one, which needs onnxscript.
 """
