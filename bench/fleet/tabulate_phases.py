@@ -166,7 +166,8 @@ def main() -> None:
     }
     print(f"{format_requests(requests)}; {sum(map(len, phases_by_pair.values()))} have both servers' phases")
     print_phases(phases_by_pair)
-    print_machines(describe_machines(options.outputs, requests, phases_by_pair), phases_by_pair)
+    if machines := describe_machines(options.outputs, requests, phases_by_pair):
+        print_machines(machines, phases_by_pair)
     print_attempt_errors(requests)
 
 
