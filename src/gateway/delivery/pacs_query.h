@@ -45,6 +45,9 @@ Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chr
 
 // The study's instances, except for the series of documents. Sends a SERIES query, and an IMAGE query for each series.
 Result<PacsImages> list_study_images(PacsClient& client, const std::string& study_uid, std::chrono::seconds timeout);
+// Those of `images` that the PACS has in any series of their study. Queries each by its UID.
+Result<PacsImages> find_images(PacsClient& client, std::span<const wire::ImageIdentifiers> images,
+                               std::chrono::seconds timeout);
 
 // Sends an IMAGE query and a STUDY query, because an SCP need not return the patient at the IMAGE level. Unless
 // the answer is in UTF-8, further STUDY queries let the PACS compare the patient's identifiers. A View Position that
