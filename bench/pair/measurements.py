@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import os
 import statistics
 import subprocess
 import time
@@ -178,6 +179,9 @@ def open_cluster(program: Program, row: Row, seed: int) -> Iterator[tuple[Sample
         cluster = stack.enter_context(start_cluster(program, row.build_cluster_flags()))
         links = []
         if row.has_packet_link:
+            # The forwarders inherit this thread's cores, and their real-time priority would preempt the servers.
+            stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+            os.sched_setaffinity(0, program.cores[-row.other_core_count :])
             links = stack.enter_context(link_pairs(cluster, FORWARDER, row.build_link_options(seed)))
         yield cluster, links
 
