@@ -1,10 +1,15 @@
 # Journal
 
 Each entry records one decision or one set of runs: the problem, the options with their numbers, and what failed. An entry
-describes the code of its time. The [manual](../README.md#documentation) describes the present.
+describes the code of its time. The [manual](../README.md#documentation) describes the present, and links to the last sections of some entries for a
+mechanism's formulas and rules.
 
 *The design study* and *a study of 0.1.0* mean prototypes and experiments that preceded the code and are not in this repository.
 *Fault N* is a finding of the review of 0.1.0; [one entry](fault-coverage.md) lists them all.
+
+## Where the time goes
+
+- [Where the fleet's time goes](where-the-fleets-time-goes.md)
 
 ## Without a dealer
 
@@ -78,7 +83,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Repairing model stores, and serving several models](model-replication.md)
 - [Resolving a model name](model-resolution.md)
 - [What a hospital gets for a scan that is out of range](out-of-range-result.md)
-- [Rounding errors put ordinary scans out of range](guard-bits.md)
 - [A heat map below its floor is empty](heat-map-floor.md)
 - [Floating-point, scikit-image and transposed pipelines](floating-point-inputs.md)
 - [No unchecked model reaches hospitals](publication-evidence.md)
@@ -88,6 +92,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Networks that amplify perturbations](unstable-networks.md)
 - [Fewer flights and bytes for transformers](transformer-rewrites.md)
 - [Attention in windows](windowed-attention.md)
+- [Accuracy and single scans of the test models](measured-models.md)
 
 ## Sessions, transport and memory
 
@@ -99,7 +104,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Copies in the TLS path](tls-copies.md)
 - [Background traffic](background-traffic.md)
 - [An idle pair's first scan](first-scan.md)
-- [The shaper lost link time on a busy machine](link-shaper.md)
 - [A packet-level link for the benchmarks](packet-link.md)
 - [One bounded cache for large buffers](buffer-cache.md)
 - [Bounding a plan's memory](plan-memory.md)
@@ -151,6 +155,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [One decision function, and no estimate of a correction](gateway-decisions.md)
 - [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
 - [One queue per destination, for DICOM and HL7](destinations.md)
+- [A study's priority from the PACS](study-priority.md)
+- [Audit of the closed list of wrong answers](wrong-answer-audit.md)
 - [Counts by device, and a test for drift](drift.md)
 - [The CPU time of a large image in the gateway](gateway-image-cost.md)
 - [A study that retrieves its images](study-from-pacs.md)
@@ -195,21 +201,19 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Privacy review of the carry networks and the OT kernels](carry-privacy-review.md)
 - [Review of the tests that changed for timing and speed](timing-test-review.md)
 
-## Measurements of 0.1.0
+## Measurements of earlier releases
 
 - [The baseline](baseline.md)
 - [Measuring the release](final-figures.md)
 - [Running on separate machines](fleet-runs.md)
 - [Release 0.2.0 on separate machines](fleet-release.md)
-- [A fault test that overloaded its fleet](overloaded-fault-test.md)
 - [One pair with dealers in release 0.1.0](dealer-figures.md)
 - [The dealer's gates and their alternatives](gate-figures.md)
 - [The fleet under release 0.1.0](fleet-figures.md)
 - [Faults under release 0.1.0](fault-figures.md)
 - [DICOM speed under release 0.1.0](dicom-figures.md)
+- [What the fixes of 0.2.1 cost](fix-costs.md)
 
 ## Bugs
 
 [`bugs/`](bugs) has one entry per bug, named after its symptom.
-
-- [What the fixes of 0.2.1 cost](fix-costs.md)

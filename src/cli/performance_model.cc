@@ -5,6 +5,7 @@
 
 #include "admission/parameters.h"
 #include "config/node_config.h"
+#include "ot/parameter_choice.h"
 
 namespace twinfer::cli {
 namespace {
@@ -70,6 +71,12 @@ ScanCost::ScanCost(const supply::SuppliedModel& model) : Cost(model.served->plan
   generation_bytes = model.generation == nullptr ? 0 : model.cost.bundle_transfer_bytes;
 }
 
+const ot::Parameters& select_ot_parameters(const Hardware& hardware) {
+  return hardware.lpn_table_mib > 0
+             ? *ot::find_published_parameters(hardware.lpn_table_mib)
+             : ot::choose_parameters({hardware.has_avx512(), hardware.server_core_count, hardware.bandwidth_mbit_s});
+}
+
 void add_hardware_options(CLI::App& command, Hardware& hardware) {
   const auto add_number = [&](const char* name, auto& value, double minimum, double maximum, const char* help) {
     command.add_option(name, value, help)->check(CLI::Range(minimum, maximum).description(""))->capture_default_str();
@@ -85,12 +92,16 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
   add_number("--server-cores", hardware.server_core_count, 1, 1024, "Cores of each server");
   add_number("--dealer-cores", hardware.dealer_core_count, 1, 1024, "Cores of each dealer");
   add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 3");
-  add_number("--ot-ns", hardware.ot_ns, 0, 1e4, "CPU time of one OT without dealers; the default suits an AMD Zen 3");
+  add_number("--ot-ns", hardware.ot_ns, 0, 1e4,
+             "CPU time of one OT without dealers (default: by the table and the instruction set)");
+  command.add_option("--instruction-set", hardware.instruction_set, "Of the servers; avx512 includes VAES")
+      ->check(CLI::IsMember({"avx2", "avx512"}))
+      ->capture_default_str();
   add_number("--scans-per-weight-mask", hardware.scans_per_weight_mask, 1, 1 << 30, "The servers' setting");
   command
-      .add_option("--lpn-table-mib", hardware.lpn_table_mib, "Of the LPN parameter set that the servers have chosen")
-      ->check(CLI::IsMember({4, 8, 16, 32}))
-      ->capture_default_str();
+      .add_option("--lpn-table-mib", hardware.lpn_table_mib,
+                  "The servers' setting (default: the table that they choose)")
+      ->check(CLI::IsMember({4, 8, 16, 32}));
 }
 
 double get_peer_bytes_per_scan(const ScanCost& cost, const Hardware& hardware) {
@@ -104,7 +115,9 @@ double predict_server_cpu_s(const ScanCost& cost, const Hardware& hardware) {
   const double byte_count = 2 * get_peer_bytes_per_scan(cost, hardware) + cost.dealer_bytes / 2.0;
   const double triple_s =
       cost.generation_bytes == 0 ? 0 : kGenerationSecondsPerMultiplication * cost.multiplication_count;
-  const double ot_s = hardware.ot_ns / 1e9 * (cost.ot_counts[0] + cost.ot_counts[1]);
+  const double ot_ns =
+      hardware.ot_ns.value_or(ot::get_typical_ot_ns(select_ot_parameters(hardware), hardware.has_avx512()));
+  const double ot_s = ot_ns / 1e9 * (cost.ot_counts[0] + cost.ot_counts[1]);
   return ot_s + (triple_s + kServerSecondsPerMultiplication * cost.multiplication_count +
                  kServerSecondsPerByte * byte_count + kServerSecondsPerFlight * cost.flight_count) /
                     hardware.core_speed;
@@ -159,8 +172,13 @@ double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware) {
                       predict_dealer_cpu_s(cost, hardware) / hardware.dealer_core_count);
 }
 
-size_t get_default_pool_bundle_count(const ScanCost& cost) {
-  return cost.generation_bytes == 0 ? config::ServerConfig().pool_bundle_count : config::kGeneratedPoolBundleCount;
+size_t get_planned_pool_bundle_count(const ScanCost& cost, const Hardware& hardware) {
+  // A pool outlasts bursts. The default count of a transformer's bundles would last ten minutes, and take 80 GiB.
+  constexpr double kMaxPoolDurationS = 60;
+  const size_t default_count =
+      cost.generation_bytes == 0 ? config::ServerConfig().pool_bundle_count : config::kGeneratedPoolBundleCount;
+  return static_cast<size_t>(std::clamp<double>(std::ceil(kMaxPoolDurationS * predict_pair_capacity(cost, hardware)),
+                                                admission::kStudyScanCount + 1, default_count));
 }
 
 // A pair is two queues. Scans wait for each other's online phase. They wait for bundles and weight masks only once the
@@ -178,12 +196,12 @@ double predict_pair_rate(const ScanCost& cost, const Hardware& hardware, size_t 
   const auto get_shared_rate = [=](double capacity_per_s, double wait_s) {
     return get_max_arrival_rate(subset_size * capacity_per_s, wait_s) / subset_size;
   };
-  return std::min(
-      {(cost.generation_bytes == 0 ? kMaxPairUtilisation : kMaxGeneratingPairUtilisation) * capacity,
-       get_shared_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
-       get_shared_rate(capacity, max_wait_s + kUsablePoolShare * get_default_pool_bundle_count(cost) / capacity),
-       // Each running scan holds a slot for at least the idle latency.
-       kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});
+  return std::min({(cost.generation_bytes == 0 ? kMaxPairUtilisation : kMaxGeneratingPairUtilisation) * capacity,
+                   get_shared_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
+                   get_shared_rate(capacity, max_wait_s + kUsablePoolShare *
+                                                              get_planned_pool_bundle_count(cost, hardware) / capacity),
+                   // Each running scan holds a slot for at least the idle latency.
+                   kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});
 }
 
 }  // namespace twinfer::cli

@@ -12,6 +12,7 @@
 #include "gateway/spool/admission.h"
 #include "model/contract.h"
 #include "model/model_file.h"
+#include "protocol/plan_memory.h"
 #include "server/context.h"
 #include "supply/two_party_source/two_party_source.h"
 
@@ -52,9 +53,9 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const auto mask_bytes = static_cast<double>(model.get_mask_memory_bytes());
   const double bundle_bytes =
       (cost.bundle_bytes[0] + cost.bundle_bytes[1]) / 2.0 + mask_bytes / options.hardware.scans_per_weight_mask;
-  const double pool_bytes = get_default_pool_bundle_count(cost) * bundle_bytes;
-  const double triple_bytes =
-      config::kTriplesPerPoolBundle * get_default_pool_bundle_count(cost) * model.cost.triple_bytes;
+  const size_t pool_count = get_planned_pool_bundle_count(cost, options.hardware);
+  const double pool_bytes = pool_count * bundle_bytes;
+  const double triple_bytes = config::kTriplesPerPoolBundle * pool_count * model.cost.triple_bytes;
   const size_t order_count = 3 * supply::get_max_orders_per_role(options.hardware.server_core_count);
   const double running_bytes = running_count * (model.tiled->scan_memory_bytes + bundle_bytes) + 2 * mask_bytes +
                                order_count * model.cost.order_memory_bytes;
@@ -62,14 +63,16 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const double session_bytes = model.served->byte_count + model.served->loaded_bytes + source_bytes +
                                std::max({2 * pool_bytes, 2 * triple_bytes / admission::kTripleMemoryFraction,
                                          pool_bytes + triple_bytes + running_bytes});
-  return server::get_needed_memory_limit(static_cast<size_t>(session_bytes), 0);
+  return std::max(server::get_needed_memory_limit(static_cast<size_t>(session_bytes), 0),
+                  get_least_server_memory_bytes(model, options.hardware));
 }
 
 // Half of a dealer's limit caches the weight masks of its pairs, which have two during a rotation.
 double predict_dealer_memory_bytes(const protocol::Plan& plan, size_t pair_count, size_t dealer_count) {
   const size_t dealers_per_pair = std::min(2 * dealer::DealerClient::kDealersPerRegion, dealer_count);
   const double served_pair_count = std::ceil(static_cast<double>(pair_count * dealers_per_pair) / dealer_count);
-  return 2 * 2 * served_pair_count * plan.weights_memory_bytes;
+  return std::max<double>(2 * 2 * served_pair_count * plan.weights_memory_bytes,
+                          protocol::get_memory_limit_for_plan(plan.peak_memory_bytes));
 }
 
 Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mode, const PlanOptions& options) {
@@ -121,6 +124,8 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
                    {"dealer_cpu_s_per_scan", predict_dealer_cpu_s(cost, hardware)},
                    {"dealer_memory_limit_mib", round_up_to_mib(dealer_memory_bytes)},
                    {"dealer_gb_per_day", dealer_gb_per_day}});
+  } else {
+    fields["lpn_table_mib"] = select_ot_parameters(hardware).get_table_mib();
   }
   const size_t dealer_count = fields.value("dealer_count", size_t{0});
   const size_t core_count = 2 * pair_count * hardware.server_core_count + dealer_count * hardware.dealer_core_count;
@@ -152,7 +157,6 @@ Json plan_gateway(const model::Manifest& manifest, const PlanOptions& options) {
           {"spool_limit_mib", round_up_to_mib(outage_scan_count * work_bytes / (live_fraction * kOneSenderShare))}};
 }
 
-// A plan with dealers has every key of one without.
 void print_comparison(const Json& without_dealers, const Json& with_dealers) {
   const auto print_row = [](std::string_view key, std::string_view left, std::string_view right) {
     fmt::print("{:<28} {:>16} {:>16}\n", key, left, right);
@@ -161,8 +165,12 @@ void print_comparison(const Json& without_dealers, const Json& with_dealers) {
     return value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : value.is_null() ? "-" : value.dump();
   };
   print_row("", "Without dealers", "With dealers");
-  for (const auto& field : with_dealers.items()) {
-    print_row(field.key(), format_value(without_dealers.value(field.key(), Json())), format_value(field.value()));
+  Json fields = with_dealers;
+  fields.update(without_dealers);
+  fields.erase("error");
+  for (const auto& field : fields.items()) {
+    print_row(field.key(), format_value(without_dealers.value(field.key(), Json())),
+              format_value(with_dealers.value(field.key(), Json())));
   }
   if (without_dealers.contains("error")) {
     fmt::print("\nWithout dealers, {}\n", without_dealers["error"].get<std::string>());

@@ -27,6 +27,7 @@ void set_scan_source(const imaging::DicomAttributes& text, wire::ImageIdentifier
   const std::set<std::string_view> views = {"", "AP", "PA", "LL", "RL", "RLD", "LLD", "RLO", "LLO"};
   identifiers.set_view(views.contains(text.view_position) ? text.view_position : "other");
   if (absl::Time time;
+      absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time, &time, nullptr) ||
       absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time + text.timezone_offset, &time, nullptr) ||
       absl::ParseTime("%E4Y%m%d%H%M%S", text.acquisition_time, absl::LocalTimeZone(), &time, nullptr)) {
     identifiers.set_acquisition_time_s(absl::ToUnixSeconds(time));
@@ -63,6 +64,7 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
   identifiers.set_series_instance_uid(normalize_identifier(text.series_instance_uid));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
+  identifiers.set_view_position(attributes.view_position);
   set_scan_source(text, identifiers);
   identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
   identifiers.set_name_tag(compute_attribute_tag(text.patient_name));
