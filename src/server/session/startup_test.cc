@@ -10,26 +10,19 @@ using namespace std::chrono_literals;
 
 class StartupTest : public PairFixture {
  protected:
-  // Restarts both servers, and runs until the leader receives a digest. Returns the number of bundle orders until then.
-  size_t restart_until_first_digest() {
+  void restart_until_first_digest() {
     harness_->start_server(Party::kFollower);
     harness_->start_server(Party::kLeader);
-    size_t order_count = 0;
     bool has_digest = false;
     harness_->get_internet().set_message_observer(
-        [&](const identity::Identity& sender, const identity::Identity& receiver, transport::Message& message) {
-          if (const auto header = pipeline::parse_frame_header(model::view_as_bytes(message.header)); header.is_ok()) {
-            const auto* job = std::get_if<pipeline::JobId>(&header->flow);
-            has_digest |= job != nullptr && job->kind == pipeline::JobKind::kDigests &&
-                          header->kind == pipeline::FrameKind::kMessage &&
-                          receiver == harness_->get_endpoint(Party::kLeader).identity;
-          } else if (const auto parsed = message.parse_header<wire::PeerMessage>(); sender.role == receiver.role) {
-            order_count += parsed.is_ok() && parsed->has_bundle_order() ? 1 : 0;
-          }
+        [&](const identity::Identity& /*sender*/, const identity::Identity& /*receiver*/, transport::Message& message) {
+          const auto header = pipeline::parse_frame_header(model::view_as_bytes(message.header));
+          const auto* job = header.is_ok() ? std::get_if<pipeline::JobId>(&header->flow) : nullptr;
+          has_digest |= job != nullptr && job->kind == pipeline::JobKind::kDigests &&
+                        header->kind == pipeline::FrameKind::kMessage;
         });
     EXPECT_TRUE(harness_->get_loop().run_until([&] { return has_digest; }, 10s));
     harness_->get_internet().set_message_observer(nullptr);
-    return order_count;
   }
 
   void reconnect_hospital() {
@@ -60,13 +53,6 @@ TEST_F(StartupTest, TheDigestsStartWhileDataConnectionsAreMissing) {
               }});
   restart_until_first_digest();
   EXPECT_FALSE(harness_->get_server(Party::kLeader).check_readiness().is_ok());
-  reconnect_hospital();
-  expect_service();
-}
-
-TEST_F(StartupTest, OneBundleIsOrderedBeforeItsDigestsExist) {
-  start_pair({.dealer_count = 0});
-  EXPECT_EQ(restart_until_first_digest(), 1);
   reconnect_hospital();
   expect_service();
 }

@@ -69,9 +69,7 @@ std::optional<Error> VersionPool::find_refusal() const {
 Result<bool> VersionPool::order_bundle() {
   ServerContext& server = session_.server;
   const TripleStock::Entry* triples = triples_.find_next_entry();
-  // Only the triples need the digests. The pads of further bundles would delay those, and so the first scan.
-  MaskState* mask =
-      triples != nullptr ? triples->mask : masks_.find_assignable_mask(/*accepts_unprepared=*/slots_.empty());
+  MaskState* mask = triples != nullptr ? triples->mask : masks_.find_assignable_mask();
   if (mask == nullptr) {
     return false;
   }

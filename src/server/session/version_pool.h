@@ -70,7 +70,7 @@ class VersionPool {
     const size_t order_count = target_slot_count - slots_.size();
     return masks_.cover_orders(order_count - std::min(order_count, triples_.get_entry_count()));
   }
-  // Uses the oldest ready triples, if there are any. Returns false without an assignable mask, a free dealer or memory.
+  // Uses the oldest ready triples, if there are any. Returns false without a prepared mask, a free dealer or memory.
   Result<bool> order_bundle();
   // Returns false without a prepared mask. Requires TripleStock::get_order_bytes() of free memory.
   Result<bool> order_triples();

@@ -75,10 +75,9 @@ void WeightMaskRegistry::close_weight_mask(std::list<MaskState>::iterator mask) 
   masks_.erase(mask);
 }
 
-WeightMaskRegistry::MaskState* WeightMaskRegistry::find_assignable_mask(bool accepts_unprepared) {
-  const auto mask = std::ranges::find_if(masks_, [&](const MaskState& state) {
-    return (accepts_unprepared ? state.is_committed : state.is_prepared) &&
-           state.assigned_count < session_.server.config.scans_per_weight_mask;
+WeightMaskRegistry::MaskState* WeightMaskRegistry::find_assignable_mask() {
+  const auto mask = std::ranges::find_if(masks_, [this](const MaskState& state) {
+    return state.is_prepared && state.assigned_count < session_.server.config.scans_per_weight_mask;
   });
   return mask == masks_.end() ? nullptr : &*mask;
 }

@@ -27,8 +27,7 @@ class WeightMaskRegistry {
   // Proposes masks until they cover `order_count` more orders and the time for the next opening.
   Status cover_orders(size_t order_count);
   // The oldest prepared mask that can take another order, or null. It stays valid while a slot is assigned to it.
-  // With `accepts_unprepared`, a committed mask suffices.
-  MaskState* find_assignable_mask(bool accepts_unprepared = false);
+  MaskState* find_assignable_mask();
   // Makes each incomplete mask due at `due_time`, plus `delay_per_order` for each order that earlier masks cover.
   void advance_due_times(TimePoint due_time, Duration delay_per_order);
   // Closes the mask once `scans_per_weight_mask` scans have finished under it.
