@@ -1,7 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "base/directory_lock.h"
 #include "base/machine_resources.h"
 #include "base/worker_pool.h"
@@ -11,7 +9,6 @@
 #include "node/node_process.h"
 #include "ot/parameter_choice.h"
 #include "server/server.h"
-#include "supply/known_answer.h"
 
 namespace twinfer::cli {
 namespace {
@@ -30,9 +27,6 @@ size_t choose_lpn_table_mib(const config::ServerConfig& config, size_t worker_co
 class ServerService final : public node::NodeService {
  public:
   Status start_server(config::ServerConfig config, const node::NodeResources& resources) {
-    // The server needs this answer before it listens, and it takes about as long as the measurement below.
-    const std::jthread known_answer(supply::get_known_answer, server::get_mode(config.node.cluster),
-                                    supply::GenerationParameters());
     if (config.lpn_table_mib == 0 && config.node.cluster.dealers.empty()) {
       config.lpn_table_mib = choose_lpn_table_mib(config, resources.workers.get_thread_count());
     }

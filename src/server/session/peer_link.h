@@ -29,6 +29,7 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   // Follower only. Ignores a connection of another session.
   void handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection);
   bool has_all_connections() const;
+  bool needs_several_dial_rounds() const;
 
   void send_control_message(const wire::PeerMessage& message);
   bool can_send_frame(pipeline::TrafficClass traffic_class) const override;

@@ -44,6 +44,8 @@ class Session {
   // All of check_own_readiness() but the data connections and the source.
   Status check_own_health() const;
   Status check_own_readiness() const;
+  // Whether this server, and whether both, let the pool fill during the several rounds of dials before readiness.
+  bool can_refill_early() const;
   bool can_refill_pool() const;
   bool is_partner_silent() const { return link_.get_silence() > server_.config.partner_silence_timeout; }
   bool is_drained() const;

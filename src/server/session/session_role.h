@@ -41,8 +41,8 @@ class SessionRole {
   virtual void submit_attempt(std::unique_ptr<Attempt> attempt) = 0;
   // An error from these two ends the session.
   virtual Status handle_message(const wire::PeerMessage& message) = 0;
-  // Runs after every event, and periodically. `readiness` says whether the pair may admit scans. A ready pair
-  // `can_refill_pool`, and so does one that lacks only data connections or its first OTs.
+  // Runs after every event, and periodically. `readiness` says whether the pair may admit scans. If it may not,
+  // `can_refill_pool` says that it lacks only data connections or its first OTs.
   virtual Status update_state(const Status& readiness, bool can_refill_pool) = 0;
 
   // Fills in everything but the readiness, the running scans and the tokens. Lists the lagging attempts of all clients.
