@@ -37,6 +37,21 @@ TEST(TripleSchemeTest, ResNet18HasSmallMessages) {
   }
 }
 
+TEST(TripleSchemeTest, ATaskYieldsAfterEachStep) {
+  const auto scheme = create_resnet18(27).create_scheme(kStandardParameters);
+  const Schedule& schedule = scheme->bundle_schedule;
+  const Transcript message(schedule.tasks.back().message_byte_count);
+  size_t yield_count = 0;
+  run_with_yield_handler(
+      [&] { visit_steps(schedule, schedule.tasks.size() - 1, Bytes(message), [](const Step&, Bytes) {}); },
+      [&] {
+        ++yield_count;
+        return Duration::zero();
+      });
+  EXPECT_GT(yield_count, 0U);
+  EXPECT_EQ(yield_count, schedule.get_steps(schedule.tasks.back()).size());
+}
+
 TEST(TripleSchemeTest, MemoryStaysWithinTheDeclaredCost) {
   Network network = create_single_layer({60, 60, 24}, 40, create_window(3, 1, 1), 28);
   network.add_layer({0, network.add_opening({60, 60, 5})}, 17, {}, 32);

@@ -5,6 +5,7 @@
 
 #include "base/testing/error_matcher.h"
 #include "base/testing/failed_check.h"
+#include "base/yield_point.h"
 #include "ot/testing/local_run.h"
 #include "ot/testing/recorded_pads.h"
 #include "ot/testing/reference_sender.h"
@@ -64,6 +65,17 @@ TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {
   EXPECT_THAT(get_segment_counts(kParameters, kBatchesPerIteration), ElementsAre(4));
   EXPECT_THAT(get_segment_counts(kParameters, 2 * kBatchesPerIteration + 1), ElementsAre(4, 4, 1));
   EXPECT_THAT(get_segment_counts(get_ferret_b12_parameters(), 1), ElementsAre(8));
+}
+
+TEST(ExtensionTest, BothSidesYieldAfterEachGroup) {
+  RecordedPads pads(kBatchesPerIteration);
+  size_t yield_count = 0;
+  run_with_yield_handler([&] { EXPECT_TRUE(run_extension(*run_bootstrap(1), pads).is_ok()); },
+                         [&] {
+                           ++yield_count;
+                           return Duration::zero();
+                         });
+  EXPECT_GE(yield_count, 2 * kParameters.max_segment_count * kParameters.groups_per_segment);
 }
 
 // The consumed base and the corrections would give the pads again.
