@@ -17,10 +17,13 @@ using namespace std::chrono_literals;
 
 bool wait_until(const std::function<bool()>& condition) {
   const TimePoint deadline = std::chrono::steady_clock::now() + 30s;
-  while (!condition() && std::chrono::steady_clock::now() < deadline) {
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return false;
+    }
     std::this_thread::sleep_for(1ms);
   }
-  return condition();
+  return true;
 }
 
 TEST(ReactorPoolTest, RunsComputeTasksByPriorityAndThenInOrder) {
