@@ -37,6 +37,18 @@ statistics' field would not do: it has `other` for both `FRONTAL` and `SWIMMERS`
 | No priority below the highest, for a day after a restore | No query, but a copied spool also counts as restored, and each ASAP of that day would be lost |
 | **The PACS's images, each of which needs a result or an ineligibility from after the restore** | Chosen. It applies only to studies whose date starts before the restore. A restored request proves nothing, since the lost part may have corrected it |
 
+## What the first version missed
+
+A second tester (a model) lowered a true STAT in three ways within 20 minutes, and the same question gave a fourth. Each time, a filter of the former design had dropped a sent result without
+evidence against it.
+
+| History | Dropped by | Now |
+|---|---|---|
+| The PACS merges the study's Patient ID into another | The comparison of the patients | A bound. It is not confirmed, since a device may reuse UIDs |
+| `requests cancel`, while another destination is down | `is_withdrawn`, which also means that a resend needs a report | Counts |
+| The image returns after a recheck's rejection note | The same | Counts |
+| A correction supersedes the result, and another image's message precedes its own | `superseding_id` | A bound, until a successor's message starts |
+
 ## Costs and limits
 
 - A later image of a study takes one IMAGE query per earlier image, and one more transaction.

@@ -98,7 +98,7 @@ def site(shared_peers, model):
     site = Site(*shared_peers, model)
     yield site
     site.index.obeys_rejection_notes, site.index.receives_sent_images = False, True
-    site.index.select_query_status = lambda _: SUCCESS
+    site.index.select_query_status = site.gateway.pacs.select_status = lambda _: SUCCESS
 
 
 @pytest.fixture
@@ -125,21 +125,22 @@ def test_priority_follows_a_change_that_only_the_pacs_has(site, change, expected
     assert site.send_retake() == expected_priority
 
 
-def test_result_counts_again_as_soon_as_the_pacs_confirms_it(site):
-    def change_patient_during_store(instance):
+@pytest.mark.parametrize("change", [{"PatientID": "MISTAKE"}, {"ViewPosition": "LL"}], ids=str)
+def test_result_counts_again_as_soon_as_the_pacs_confirms_it(site, change):
+    def change_image_during_store(instance):
         if instance.Modality == "OT":
-            site.index.move_study(site.study_uid, PatientID="MISTAKE")
+            site.index.add_instances(change_scan(positive, **change))
         return SUCCESS
 
     refuse_all_reports(site.gateway)
     site.gateway.store_scans([positive := site.create_image("positive")])
     wait_for_status(site.gateway, positive, "hl7", "delivered")
-    site.gateway.pacs.select_status = change_patient_during_store
+    site.gateway.pacs.select_status = change_image_during_store
     site.gateway.send_request("/v1/reports/retry", method="POST")
     assert site.read_priority(positive) == "S"
     site.gateway.pacs.select_status = lambda _: SUCCESS
     wait_until(lambda: site.find_request(positive).get("recheck", {}).get("is_orphaned"), 120)
-    site.index.move_study(site.study_uid, PatientID=positive.PatientID)
+    site.index.add_instances(positive)
     assert site.send_retake() == "S"
 
 
@@ -154,6 +155,40 @@ def test_note_with_a_long_list_leaves_no_priority_of_a_rejected_image(site, obey
     path = f"/v1/reports/{site.find_request(retake)['request_id']}/release"
     wait_until(lambda: site.gateway.send_request(path, method="POST").status == 200, 120)
     assert site.read_priority(retake) == expected_priority
+
+
+@pytest.mark.parametrize(
+    "change", [{"PatientID": "MERGED"}, {"PatientName": "Known", "IssuerOfPatientID": "EAST"}], ids=str
+)
+def test_result_under_the_former_patient_of_the_study_is_not_lowered(site, change):
+    positive = site.send_first_image()
+    site.index.move_study(site.study_uid, **change)
+    assert site.send_retake(**change) == ">=R"
+    assert site.send_image(change_scan(positive, **change)) == "S"
+    assert site.send_retake(**change) == "S"
+
+
+def test_cancellation_of_another_destinations_report_keeps_the_sent_priority(site):
+    refuse_all_reports(site.gateway)
+    site.gateway.store_scans([positive := site.create_image("positive")])
+    wait_for_status(site.gateway, positive, "hl7", "delivered")
+    run_command(site.gateway, "cancel", study_instance_uid=site.study_uid)
+    site.gateway.pacs.select_status = lambda _: SUCCESS
+    assert site.send_retake() == "S"
+
+
+def test_superseded_result_is_not_lowered_before_the_message_of_its_successor(site):
+    positive = site.send_first_image()
+    correction = change_scan(positive, PixelData=site.create_image("negative").PixelData)
+    site.index.receives_sent_images = False
+    site.index.remove_instances(positive)
+    site.gateway.store_scans([correction])
+    run_command(site.gateway, "cancel", request_id=site.find_request(correction)["request_id"])
+    site.index.add_instances(correction)
+    site.index.receives_sent_images = True
+    assert site.send_retake() == ">=R"
+    assert site.send_image(correction) == "R"
+    assert site.send_retake() == "R"
 
 
 def test_silently_truncated_answer_lowers_no_priority(site, monkeypatch):
@@ -225,6 +260,21 @@ def test_lost_result_lets_no_message_lower_the_priority(private_site):
     assert site.send_retake() == "S"
     # The lost part of the spool may have had a correction of a restored request.
     assert site.send_retake(StudyInstanceUID=restored.StudyInstanceUID) == ">=R"
+
+
+def test_resend_of_a_restored_request_bounds_its_lost_results(private_site):
+    site = private_site
+    refuse_all_reports(site.gateway)
+    site.gateway.store_scans([restored := site.create_image("negative")])
+    wait_for_status(site.gateway, restored, "hl7", "delivered")
+    backup_directory = back_up_spool(site.gateway)
+    site.gateway.cluster.restart_node("gateway0")
+    restore_spool(site.gateway, backup_directory)
+    end_restore(site.gateway)
+    site.gateway.pacs.select_status = lambda _: SUCCESS
+    site.send_image(restored)
+    assert len(run_command(site.gateway, "find", study_instance_uid=site.study_uid)) == 1
+    assert site.send_retake() == "R"
 
 
 def test_priority_after_a_restore_is_stated_if_no_result_can_be_lost(private_site):

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include "gateway/reconciliation/decision.h"
 #include "gateway/rendering/instance_header.h"
 #include "imaging/dicom/terms.h"
 #include "imaging/dicom/views.h"
@@ -11,7 +12,23 @@ namespace {
 
 const model::Manifest& get_manifest(const StudyRequest& request) { return request.record.version->manifest; }
 
-bool is_sent_result(const StudyRequest& request) { return request.is_started && !request.is_outdated; }
+// Whether the receiver has a later result of the request's image, or gets one in this message.
+bool is_replaced(const StudyState& study, const StudyRequest& request) {
+  const std::optional<RequestId>& successor_id = request.record.superseding_id;
+  return successor_id == study.own_request.record.id ||
+         std::ranges::any_of(study.other_requests, [&](const StudyRequest& other) {
+           return successor_id == other.record.id && (other.is_started || is_replaced(study, other));
+         });
+}
+
+bool is_sent_result(const StudyState& study, const StudyRequest& request) {
+  return request.is_started && !request.is_outdated && !is_replaced(study, request);
+}
+
+// Otherwise the result may still be right, as after a merge of two Patient IDs or a correction of the name.
+bool is_latest_version(const StudyState& study, const StudyRequest& request) {
+  return !request.record.superseding_id && !has_other_patient(study.own_request.image, request.image);
+}
 
 // The message's own query has confirmed its image for its model's views.
 bool needs_confirmation(const StudyState& study, const StudyRequest& request) {
@@ -48,7 +65,8 @@ std::optional<WorklistPriority> find_recomputed_priority(const SiteFindings& fin
     return compute_worklist_priority(findings, study.own_request.record);
   }
   for (const StudyRequest& request : study.other_requests) {
-    if (has_result(request) && request.record.acceptance_time > study.restore_time) {
+    if (has_result(request) && is_latest_version(study, request) &&
+        (request.is_resent || request.record.acceptance_time > study.restore_time)) {
       return request.is_outdated ? WorklistPriority::kRoutine : compute_worklist_priority(findings, request.record);
     }
   }
@@ -117,7 +135,7 @@ std::vector<wire::ImageIdentifiers> list_unconfirmed_images(const StudyState& st
   std::vector<wire::ImageIdentifiers> images;
   std::set<std::string> uids;
   for (const StudyRequest& request : study.other_requests) {
-    if (is_sent_result(request) && needs_confirmation(study, request) &&
+    if (is_sent_result(study, request) && needs_confirmation(study, request) &&
         uids.insert(request.image.sop_instance_uid()).second) {
       images.push_back(request.image);
     }
@@ -140,9 +158,11 @@ StudyPriority compute_study_priority(const SiteFindings& findings, const StudySt
       may_lack_results(study, study_date) ? bound_lost_priority(findings, study, pacs.all_images) : confirmed;
   for (const StudyRequest& request : study.other_requests) {
     const bool is_checked = needs_confirmation(study, request);
-    if (is_sent_result(request) && !(is_checked && pacs.sent_images && !is_confirmed(request, *pacs.sent_images))) {
-      WorklistPriority& priority =
-          (is_checked && !pacs.sent_images) || may_be_rejected(study, request) ? bound : confirmed;
+    if (is_sent_result(study, request) &&
+        !(is_checked && pacs.sent_images && !is_confirmed(request, *pacs.sent_images))) {
+      const bool is_certain =
+          (!is_checked || pacs.sent_images) && is_latest_version(study, request) && !may_be_rejected(study, request);
+      WorklistPriority& priority = is_certain ? confirmed : bound;
       priority = std::max(priority, compute_worklist_priority(findings, request.record));
     }
   }

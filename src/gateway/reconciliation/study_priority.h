@@ -15,17 +15,18 @@ struct StudyRequest {
   RequestRecord record;
   wire::ImageIdentifiers image;
   bool is_started = false;   // Its transmission to the destination has started, or may have before a restore.
-  bool is_outdated = false;  // It is withdrawn, or a rejection note or a refused correction concerns its image.
+  bool is_outdated = false;  // A rejection note or a refused correction concerns its image.
+  bool is_resent = false;    // Its image has arrived again since the last restore.
   bool skips_query = false;  // An administrator has overridden the PACS's answer.
 };
 
-// What the spool has for one message's study and patient.
+// What the spool has for one message's study.
 struct StudyState {
   StudyRequest own_request;
-  std::vector<StudyRequest> other_requests;  // Without superseded ones.
+  std::vector<StudyRequest> other_requests;
   std::vector<wire::Exclusion> exclusions;
-  WallTime restore_time;             // The spool may have lost any request from before it. 0 without a restore.
-  bool has_damaged_request = false;  // Of any patient.
+  WallTime restore_time;  // The spool may have lost any request from before it. 0 without a restore.
+  bool has_damaged_request = false;
 };
 
 struct PacsImage {

@@ -23,13 +23,17 @@ std::optional<StudyState> load_study_state(Transaction& transaction, const Reque
     }
     Result<RequestRecord> other_record = convert_request(transaction, row.id, row.stored);
     study.has_damaged_request |= !other_record.is_ok();
-    if (other_record.is_ok() && !other_record->superseding_id && !has_other_patient(image, row.get_image())) {
-      study.other_requests.push_back({.record = *std::move(other_record),
-                                      .image = row.get_image(),
-                                      .is_started = delivery != nullptr && (delivery->start_token() != 0 ||
-                                                                            may_lack_transmissions(transaction, row)),
-                                      .is_outdated = row.stored->is_withdrawn() || row.stored->is_image_outdated(),
-                                      .skips_query = row.stored->skips_query()});
+    if (other_record.is_ok()) {
+      study.other_requests.push_back(
+          {.record = *std::move(other_record),
+           .image = row.get_image(),
+           .is_started =
+               delivery != nullptr && (delivery->start_token() != 0 || may_lack_transmissions(transaction, row)),
+           .is_outdated = row.stored->is_image_outdated(),
+           // A move gives the events other numbers.
+           .is_resent = row.stored->move_id() == 0 &&
+                        row.stored->last_submission_number() > transaction.get_state().uncertain_event_count(),
+           .skips_query = row.stored->skips_query()});
     }
   }
   for (std::optional<wire::Exclusion>& exclusion : load_exclusions(transaction, ids)) {
