@@ -48,4 +48,4 @@ None exposes a scan, a weight or a score to a server.
 
 ## Afterwards
 
-The developers fixed findings 1 to 3, with a test for 1 and the mutant `unhashed_root_key` for 2. Finding 4 is open. The reviewer has not seen these changes.
+The developers fixed findings 1 to 3, with a test for 1 and the mutant `unhashed_root_key` for 2. Finding 4 has [two tests and two mutants](deep-latency.md#mutants-for-the-new-gates). The reviewer has not seen these changes.
