@@ -296,7 +296,7 @@ Bit Circuit::get_constant_bit(bool value) {
 }
 
 Word Circuit::get_constant_word(uint16_t value) {
-  return record_word({.opcode = Opcode::kConstant, .argument = value});
+  return {this, record_instruction({.opcode = Opcode::kConstant, .plane_count = kPlanesPerWord, .argument = value})};
 }
 
 size_t CompiledCircuit::get_memory_bytes() const {
