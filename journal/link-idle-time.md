@@ -48,6 +48,18 @@ The kernel lets a running thread of equal weight finish its time slice, which is
 | Segments of a quarter of the size | Four times the tasks and frames, a change of the protocol, and no help for the triples |
 | Threads with `SCHED_IDLE` for generation | Any other process on the cores would starve the supply, and a preempted thread may hold a lock of the pool or the allocator |
 
+## The change's own gain
+
+`8d5ae15f` and `3a56853d` alternated three times on that machine, both with `lpn_table_mib=8`, under 20 s of overload. The figures are of the last 15 s:
+
+| | Scans/s | Link idle, % | Cores idle, % | Core-s per server and scan |
+|---|---|---|---|---|
+| Before | 2.14, 2.38, 2.22 | 19, 10, 17 | 15, 30, 18 | 1.59, 1.17, 1.49 |
+| After | 2.73, 2.63, 2.63 | 3, 2, 5 | 3, 10, 6 | 1.42, 1.37, 1.43 |
+
+The medians differ by 18%. The link's limit is 2.69 scans/s, and a window holds only 40 scans, so one more or less is 2.5%. The other cores' load moved
+the CPU time of one build between 1.0 and 1.6 core-s, so these runs do not show what yielding costs. In two profiles, the kernel had 9.05% before and after.
+
 ## The mechanism
 
 `yield_to_urgent_tasks()` follows each group of trees and each step of a lattice task. At most every 0.2 ms it polls the sockets and timers, and

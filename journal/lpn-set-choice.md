@@ -59,8 +59,9 @@ On Zen 3 the smallest table wins clearly at both sizes. On Zen 5 the curve is fl
 | Switching tables between bundles, by which of the cores and the link is idle | Not built. It is right on every machine, but changes the protocol and the bases' sizes. Against the best fixed table it gains at most the step between two tables, 6 to 11% |
 
 The times for AVX2 are the Zen 3 rows' means. Those for AVX-512 are the Zen 5 row, raised for the larger tables, since six servers' tables
-share a cache that two had in that row. That margin is a guess, and gives the small Zen 5 pair 8 MiB instead of 16. Intel processors and Zen 4
-count as Zen 5, and were not measured. `lpn_table_mib` overrides the rule.
+share a cache that two had in that row. That margin was a guess, and gives the small Zen 5 pair 8 MiB instead of 16. Once the
+[link stayed busy](link-idle-time.md), three alternations on the same busy machine agreed: 2.73, 2.63 and 2.63 scans/s with 8 MiB, and 2.57, 2.42 and 2.51
+with 16 MiB, where the cores were 96 to 97% busy. Intel processors and Zen 4 count as Zen 5, and were not measured. `lpn_table_mib` overrides the rule.
 
 ## How a session chose until then
 
