@@ -75,7 +75,7 @@ std::string describe_out_of_range(const Manifest& manifest) {
   return fmt::format(
       "The image is outside the range that this model can evaluate, so it has no score. That says nothing about the "
       "patient or the image's quality. Do not repeat the scan because of it.{}",
-      is_from_first_release(manifest) ? " " + describe_compilation_advice(manifest) : "");
+      is_from_first_release(manifest) ? fmt::format(" {}", describe_compilation_advice(manifest)) : "");
 }
 
 std::string describe_compilation_advice(const Manifest& manifest) {
