@@ -79,7 +79,8 @@ ResNet-18's first result. Each row lacks only its change, and the rows alternate
 - The known answer ran beside the timing of the LPN tables in these runs. That timing has since been removed.
 - The pool fills early only with more than 32 connections, which is 264 Mbit/s or more. With fewer, the gain would be only the bootstrap's 0.2 s. A first version did it always, and two simulator tests each had one
   late scan long after the session's start. Both depend on their seed: over 16 seeds, `LiveScansWithAPoolOfTwo...` failed in 3 without any change and in 2 with it, and `FloodOfALimitedSupply...` in 0 and 1.
-  The first one's failures are an open weakness of the scheduling. The unrestricted version passed 400 random scenarios, and the restricted one runs in none, since they have at most 4 connections.
+  The first one's failures are an open weakness of the scheduling. The random scenarios have at most 4 connections, so only `EarlyRefillTest` crashes servers in that phase. Once, 300 scenarios
+  ran with 33 to 125 connections, and had no violation.
 
 The next steps would be the 0.8 s before the session, and DenseNet's 0.6 s for its load and tile graphs.
 
@@ -96,6 +97,18 @@ ResNet-50 22 MB of generation, and its online bytes have grown by 9 MB with the 
 | Opposite roles in the upper and lower rows, so that a short gate uses both directions | No bytes. Up to half of the 0.28 s of transmission, for one flight, and roles per row in every stage |
 | A lower weight of latency | `--latency-target-s 10` gives 0.84, for 84 more flights. Tuning the default to this target would only move the miss to the latency |
 | Hashed masks | About 6 MB, for a second scheme and 400 MB more per mask, which a restart would wait for |
+
+## Bytes on the wire, and accuracy
+
+With 32 and 8 MiB tables, `model inspect` gives ResNet-18 42.02 and 46.43 MB each way. Over four scans and their refills on a local pair, each server wrote 42.27 and 46.69 MB, with TLS.
+
+`bench/scan/accuracy.py --seed 4407`, a seed that nothing was tuned to, on models that 8d5ae15f compiled. No scan missed the tolerance of 0.01 or lost its score.
+
+| | Test scans; perturbed copies; copies with devices | RMS score errors | Largest |
+|---|---|---|---|
+| ResNet-18 | 310; 2,000; 1,000 | 0.0007; 0.0010; 0.0009 | 0.0063 |
+| ResNet-50 | 310; 600; 300 | 0.0012; 0.0012; 0.0014 | 0.0037 |
+| DenseNet-121 | 310; 600; 300 | 0.0007; 0.0008; 0.0007 | 0.0035 |
 
 ## Mutants for the new gates
 

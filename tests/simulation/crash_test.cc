@@ -54,6 +54,31 @@ TEST_F(CrashTest, CrashAtEveryStepOfABatchReusesNothing) {
   crash_at_every_step(variants, [] {});
 }
 
+using EarlyRefillTest = CrashTest;
+
+// A new session with this many connections fills its pool before it is ready.
+TEST_F(EarlyRefillTest, ACrashBeforeReadinessReusesNothing) {
+  scenario_.server.peer_connection_count = 100;
+  size_t early_crash_count = 0;
+  for (size_t index = 0; index < 64 && !HasFailure(); ++index) {
+    scenario_.dealer_count = index % 2 * 2;
+    simulation_.emplace(scenario_);
+    simulation_->run_for(2s);
+    simulation_->start_fault({.kind = FaultKind::kConnectionReset});
+    simulation_->get_hospital(0).submit_scan(3s);
+    simulation_->run_for(index * 10ms);
+    const wire::LoadReport report = get_node(0).process->server->report_load();
+    early_crash_count += !report.is_ready() && report.versions_size() > 0 ? 1 : 0;
+    simulation_->start_fault({.kind = index % 3 == 0 ? FaultKind::kPairCrash : FaultKind::kServerCrash,
+                              .duration = 10ms,
+                              .server_index = index / 2 % 2,
+                              .other_index = static_cast<size_t>(DiskLoss::kUnsyncedWrites),
+                              .disk_loss = static_cast<DiskLoss>(index / 4 % 4)});
+    finish_simulation();
+  }
+  EXPECT_GE(early_crash_count, 8);
+}
+
 class GenerationCrashTest : public CrashTest, public ::testing::WithParamInterface<std::vector<size_t>> {};
 
 // The leader, the follower and both crash, with each kind of disk loss and both values of scans_per_weight_mask.
