@@ -62,6 +62,17 @@ TEST_F(StudyPriorityTest, OnlyANewResultOfAnotherModelBoundsItsLostOne) {
   EXPECT_EQ(compute_priority(), std::pair(kStat, false));
 }
 
+TEST_F(StudyPriorityTest, OutdatedResultDoesNotCountAlthoughThePacsHasItsImage) {
+  for (const WallTime restore_time : {study_.restore_time, WallTime()}) {
+    study_.restore_time = restore_time;
+    study_.other_requests = {create_request("stat", true)};
+    study_.other_requests[0].is_started = true;
+    EXPECT_EQ(compute_priority(), std::pair(kStat, false));
+    study_.other_requests[0].is_outdated = true;
+    EXPECT_EQ(compute_priority(), std::pair(kAsap, false));
+  }
+}
+
 TEST_F(StudyPriorityTest, HighestPriorityNeedsNoOtherResult) {
   study_.own_request = create_request("stat", true);
   EXPECT_EQ(compute_priority(), std::pair(kStat, false));
