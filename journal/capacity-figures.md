@@ -137,3 +137,34 @@ serve 8.1 scans/s. 9 scans/s need at most 1.56 core-s. At 54 MB, the link carrie
 scans/s for the three, and the bytes 7.2. They reach 0.82 of the lower bound. In the first series, with more room on the links, the cores were 90 to 95% busy.
 That suggests that cores and link wait for each other, but no run traced it. 6.6 scans/s need 92% of the links at these bytes, whatever the
 processor. A larger LPN table sends less, and needs faster cores.
+
+The trace that followed found [another cause](link-idle-time.md).
+
+## The other configurations, on Zen 5
+
+One pair with 1 Gbit/s on 10 cores of a Zen 5 (family 26) whose other 22 cores were busy. Release 0.2.1 alternated with a build that has the
+[yield points](link-idle-time.md) and the [fixed LPN rule](lpn-set-choice.md): `e1bf6077` in the first row, and `3a56853d` in the others. Each served
+a model that its own compiler or that of `8d5ae15f` wrote, with default settings. A run is 20 s of overload, and its rate is that of the last 15 s. Every result equalled the reference.
+
+| Scans/s | 0.2.1 | Later build | Outcome |
+|---|---|---|---|
+| The fine-tuned ResNet-18, 4 cores | 1.00, 1.32, 1.27 | 1.77, 2.15, 2.01 | Faster. The first arrivals did not saturate the later build |
+| Packets with 0.01% loss, 4 cores | 1.63, 1.43, 1.78 | 2.31, 2.40, 2.41 | Faster. Payload filled 89 to 90% of the link, where headers leave 92.5% |
+| Two dealers, 3 cores | 6.89, 6.73, 6.74 | 6.66, 6.78, 6.86 | Equal: the link binds both |
+
+Two earlier rounds with dealers gave 6.67 and 6.22 against **3.59** and 6.30. A compiler ran on one of the servers' cores at the start of the slow run, which
+did not recur. Two earlier rounds with loss gave 1.29 and 1.37 against 1.94 and 1.81. In those, the link's forwarders could take the servers' cores at real-time priority, which
+the benchmark now prevents. An idle scan took 1.63 s (median of nine).
+
+`twinfer plan --instruction-set avx512 --core-speed 1.3` of `3a56853d` against 30 s of overload, one run each. Its constants were set before these runs, from ResNet-18 on 4 cores and 1 Gbit/s:
+
+| Model | Cores | Mbit/s | LPN table, planned and chosen | Planned scans/s | Measured | Error | Planned core-s | Measured | Bound by |
+|---|---|---|---|---|---|---|---|---|---|
+| Fine-tuned | 4 | 1,000 | 8 | 1.98 | 2.09 | -5% | 1.60 | 1.54 | Link |
+| ResNet-18 | 4 | 1,430 | 4 | 3.05 | 3.32 | -8% | 1.25 | 1.07 | Link |
+| ResNet-18 | 4 | 500 | 32 | 1.32 | 1.50 | -12% | 2.60 | 2.02 | Link |
+| ResNet-18 | 2 | 1,000 | 4 | 1.53 | 1.92 | **-20%** | 1.28 | 1.00 | Cores |
+| Fine-tuned | 3 | 1,500 | 4 | 2.06 | 2.69 | **-23%** | 1.42 | 1.09 | Cores |
+
+So the plan is within 15% where the link binds, and **misses that where the cores bind**, on the safe side. We did not refit it: on this machine, the neighbours alone
+moved one build's CPU time between 1.0 and 1.6 core-s, which no constant covers.
