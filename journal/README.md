@@ -183,6 +183,7 @@ mechanism's formulas and rules.
 - [Deterministic simulation, mutants and fuzzing](deterministic-simulation.md)
 - [Checking the promises on real processes](fault-runs.md)
 - [Checking the promises through gateways](promise-check.md)
+- [Checking the promises of 0.3.0](promise-check-0-3.md)
 - [Gateway and database failover on separate machines](gateway-failover.md)
 - [Which test covers each fault of 0.1.0](fault-coverage.md)
 - [Testing what one server receives](privacy-test.md)
