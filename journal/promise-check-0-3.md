@@ -68,6 +68,9 @@ ResNet-18 that takes 3 s. Without dealers, the session's first weight mask and b
 | With dealers | 4.2; 3.9; 3.8 | 5.6; 3.5; 4.6 |
 | Without dealers | 6.9; 7.0; 7.9 | 9.7; **14.8**; 9.0 |
 
+In three load runs a publication coincided with the copy, which then ended 10 to 14 s after the restart, and 2 to 3 s after the publication.
+The two probably share the source's transfer rate. That would explain the late recovery with dealers, but was not tested alone.
+
 The first guess was that inactive versions are copied first. They are not: with three of them, the times with dealers were 4.8 to 5.8 s.
 
 ### The latest changes
