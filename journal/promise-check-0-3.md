@@ -40,13 +40,13 @@ After each run, up to 42 violations are planted in its record, one at a time. Th
 
 ## Results
 
-Two runs with new seeds, on 22 Zen 5 cores that other work kept at a load average above 100. The restored gateway ran twice for about
+Two runs with new seeds, and three for ResNet-18, on 22 Zen 5 cores that other work kept at a load average above 100. The restored gateway ran twice for about
 50 s. The last row but one has only kills, drains and resets, with one worker per server and unequal LPN tables, to end sessions at yield points.
 
 | Models | Dealers | Spool | Gateway requests | Direct requests | Faults | Slowest recovery, s | Time limits missed | Other violations |
 |---|---|---|---|---|---|---|---|---|
-| ResNet-18 on real scans | No | PostgreSQL | 235 | 60 | 21 | **Over 12** | **85** | 0 |
-| ResNet-18 on real scans | Yes | SQLite | 317 | 99 | 43 | **Over 12** | **1** | 0 |
+| ResNet-18 on real scans | No | PostgreSQL | 360 | 85 | 33 | **At least 14.2** | **136** | 0 |
+| ResNet-18 on real scans | Yes | SQLite | 451 | 139 | 63 | **Over 12** | **1** | 0 |
 | Four of `chest_small`, three per pair | No | SQLite | 747 | 159 | 41 | 5.2 | 0 | 0 |
 | Four of `chest_small`, three per pair | Yes | PostgreSQL | 985 | 259 | 43 | 2.6 | 0 | 0 |
 | A small U-Net with masks and SiLU, and a small transformer | No | PostgreSQL | 661 | 163 | 41 | 4.1 | 0 | 0 |
@@ -54,8 +54,9 @@ Two runs with new seeds, on 22 Zen 5 cores that other work kept at a load averag
 | A small CNN | No | SQLite | 349 | 145 | 69 | 3.8 | 0 | 0 |
 | A small CNN; the gateway returns with a backup, then with an empty disk | No | SQLite | 352 | 0 | 8 | | 0 | 0 |
 
-Of the 86 missed limits, 11 are late recoveries, and 75 are requests that waited over 15 s without a fault. In the record that was
-examined, those waited in an outage's backlog, and an evaluation took 2.5 to 4 s instead of 1.6 s, so the pairs lacked CPU time. One run was so slow
+Of the 137 missed limits, 13 are late recoveries, 123 are requests that waited over 15 s without a fault, and one is a direct request that was
+refused at its deadline. The first two runs timed a recovery only up to 12 s. In the record that was
+examined, those waited in an outage's backlog, and an evaluation took 2.5 to 4 s instead of 1.6 s, so the pairs probably lacked CPU time. One run was so slow
 that it ended without a server's pause. These runs cannot show whether the limits hold on free cores.
 
 ### A copied share delays the recovery
