@@ -39,7 +39,8 @@ class StudyPriorityTest : public ::testing::Test {
     return request;
   }
   std::pair<WorklistPriority, bool> compute_priority() const {
-    const StudyPriority priority = compute_study_priority(findings_, study_, "", PacsImages{{"image", {}}});
+    const StudyPriority priority =
+        compute_study_priority(findings_, study_, "", {.all_images = PacsImages{{"image", {}}}});
     return {priority.confirmed, priority.may_be_higher};
   }
 
@@ -61,6 +62,17 @@ TEST_F(StudyPriorityTest, OnlyANewResultOfAnotherModelBoundsItsLostOne) {
   EXPECT_EQ(compute_priority(), std::pair(kStat, false));
 }
 
+TEST_F(StudyPriorityTest, OutdatedResultDoesNotCountAlthoughThePacsHasItsImage) {
+  for (const WallTime restore_time : {study_.restore_time, WallTime()}) {
+    study_.restore_time = restore_time;
+    study_.other_requests = {create_request("stat", true)};
+    study_.other_requests[0].is_started = true;
+    EXPECT_EQ(compute_priority(), std::pair(kStat, false));
+    study_.other_requests[0].is_outdated = true;
+    EXPECT_EQ(compute_priority(), std::pair(kAsap, false));
+  }
+}
+
 TEST_F(StudyPriorityTest, HighestPriorityNeedsNoOtherResult) {
   study_.own_request = create_request("stat", true);
   EXPECT_EQ(compute_priority(), std::pair(kStat, false));
@@ -77,11 +89,11 @@ TEST_F(StudyPriorityTest, AnotherModelOfTheImageNeedsThePacsOnlyForOtherViews) {
   study_.restore_time = {};
   study_.other_requests = {create_request("stat", true)};
   study_.other_requests[0].is_started = true;
-  EXPECT_FALSE(needs_pacs_images(study_, ""));
+  EXPECT_EQ(list_unconfirmed_images(study_).size(), 0);
   auto version = std::make_shared<model::ModelVersion>(*study_.other_requests[0].record.version);
   version->manifest.eligibility.views = {"PA"};
   study_.other_requests[0].record.version = version;
-  EXPECT_TRUE(needs_pacs_images(study_, ""));
+  EXPECT_EQ(list_unconfirmed_images(study_).size(), 1);
 }
 
 }  // namespace
