@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import multiprocessing
 import socket
 import socketserver
 import struct
@@ -9,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from multiprocessing.queues import SimpleQueue
 from pathlib import Path
 
 import pydicom
@@ -151,10 +153,14 @@ class Pacs(socketserver.ThreadingTCPServer):
         self.reports: list[tuple[float, bytes]] = []
         self.keeps_overlays = True  # Otherwise their data sets are empty.
 
+    def add_report(self, arrival_time: float, report: bytes) -> None:
+        self.reports.append((arrival_time, report))
+
 
 class PacsAssociation(socketserver.StreamRequestHandler):
     server: Pacs
     disable_nagle_algorithm = True
+    rbufsize = 1 << 20  # Each read from the socket passes the interpreter's lock to another thread.
 
     def handle(self) -> None:
         syntax = encode_item(0x40, uid.ExplicitVRLittleEndian.encode())
@@ -187,7 +193,7 @@ class PacsAssociation(socketserver.StreamRequestHandler):
     def answer_report(self, context_id: int, message_id: bytes, report: bytes) -> None:
         is_refused = REFUSED_PATIENT_ID.encode() in report
         if not is_refused:
-            self.server.reports.append((time.monotonic(), report))
+            self.server.add_report(time.monotonic(), report)
         status = struct.pack("<H", 0xC000 * is_refused)
         self.wfile.write(
             encode_command_pdu({0x100: b"\1\x80", 0x120: message_id, 0x800: b"\1\1", 0x900: status}, context_id)
@@ -202,3 +208,27 @@ def start_pacs() -> Iterator[Pacs]:
             yield pacs
         finally:
             pacs.shutdown()
+
+
+def serve_in_child(pacs: Pacs, reports: "SimpleQueue[tuple[float, bytes]]") -> None:
+    pacs.add_report = lambda arrival_time, report: reports.put((arrival_time, report))  # type: ignore[method-assign]
+    pacs.serve_forever()
+
+
+@contextlib.contextmanager
+def start_pacs_processes(process_count: int) -> Iterator[Pacs]:
+    """As start_pacs(), without overlays' data sets. The children inherit this process's cores and descriptors."""
+    context = multiprocessing.get_context("fork")
+    reports: SimpleQueue[tuple[float, bytes]] = context.SimpleQueue()
+    with Pacs() as pacs, contextlib.ExitStack() as stack:
+        pacs.keeps_overlays = False
+        for _ in range(process_count):
+            (process := context.Process(target=serve_in_child, args=(pacs, reports), daemon=True)).start()
+            stack.callback(process.kill)
+
+        def collect_reports() -> None:
+            while True:
+                pacs.add_report(*reports.get())
+
+        threading.Thread(target=collect_reports, daemon=True).start()
+        yield pacs

@@ -37,15 +37,12 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextli
     if options.database_round_trip_ms is not None:
         url = stack.enter_context(start_distant_database(options.binary, options.database_round_trip_ms))
     gateways, pacs = stack.enter_context(start_site(options, directory, url))
-    if options.pacs_down:
-        pacs.shutdown()
-        pacs.server_close()
 
     def store_images(sender_count: int, image_count: int, seeds: range) -> dict[int, float]:
         load = ImageLoad(gateways, create_templates(options, directory, "uncompressed", seeds))
         durations_s = load.send_image_count(sender_count, image_count)
         wait_until(lambda: read_metrics(gateways[0]["metrics_url"])["gateway_pending_request_count"] == 0, 600)
-        if not options.pacs_down:
+        if options.has_pacs:
             load.wait_for_results(pacs, image_count)
             load.check_reports(pacs)
         return durations_s
@@ -70,7 +67,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.set_defaults(shape=[64, 64])
     parser.add_argument("--counts", type=int, nargs="+", default=[1000, 30_000], help="of stored requests, ascending")
-    parser.add_argument("--pacs-down", action="store_true", help="the reports stay undelivered")
+    parser.add_argument("--pacs-down", action="store_false", dest="has_pacs", help="the reports stay undelivered")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory_name, contextlib.ExitStack() as stack:
         run_benchmark(options, Path(directory_name), stack)

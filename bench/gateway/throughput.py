@@ -21,7 +21,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from dicom_sockets import Pacs, start_pacs
+from dicom_sockets import Pacs, start_pacs_processes
 from dicom_syntaxes import CONVERTERS, describe_pacs, read_gateway_cpu_time_s
 from harness.json_lines import Json
 from harness.loopback import parse_port, reserve_address
@@ -34,6 +34,7 @@ from local_gateway import compile_model, format_stage_times, read_stage_totals, 
 
 # More than a gateway's cache of decoded previews holds, and than the senders have in flight.
 TEMPLATE_COUNT = 40
+PACS_PROCESS_COUNT = 8
 
 
 @contextlib.contextmanager
@@ -106,8 +107,12 @@ def start_site(options: argparse.Namespace, directory: Path, url: str) -> Iterat
     for index, name in enumerate(names):
         flags = ["--crop-fraction", f"{1 - index / 50}"] if options.distinct_preprocessing and index > 0 else []
         compile_model(options.binary, directory, has_heat_maps=True, name=name, extra_flags=flags)
-    with start_pacs() as pacs:
-        pacs.keeps_overlays = False
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[options.gateways * options.gateway_cores :] or cores)  # The gateways get the first.
+    with start_pacs_processes(PACS_PROCESS_COUNT if options.has_pacs else 0) as pacs:
+        os.sched_setaffinity(0, cores)
+        if not options.has_pacs:
+            pacs.server_close()
         settings = [setting for setting in describe_pacs(pacs) if not setting.startswith("dicom.model=")]
         settings += [f"dicom.models={json.dumps(names)}", 'http.administrators=["anonymous"]']
         settings += [f"database_url={url}"] if url else []
@@ -145,6 +150,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextli
 def create_parser(description: str) -> argparse.ArgumentParser:
     """With the options of start_site() and create_templates()."""
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.set_defaults(has_pacs=True)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--model-count", type=int, default=1)
     parser.add_argument("--distinct-preprocessing", action="store_true", help="each model crops another fraction")
