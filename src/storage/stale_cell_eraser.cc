@@ -5,7 +5,7 @@
 namespace twinfer::storage {
 namespace {
 
-constexpr int kCheckpointFrameCount = 1000;  // SQLite's default.
+const int kCheckpointFrameCount = std::getenv("X_FRAMES") ? std::atoi(std::getenv("X_FRAMES")) : 1000;  // SQLite's default.
 constexpr size_t kZeroingStepPageCount = 1024;
 // See https://www.sqlite.org/fileformat2.html, section 4.1. Both headers consist of big-endian 32-bit words.
 constexpr int64_t kLogHeaderByteCount = 32;
@@ -34,6 +34,9 @@ sqlite3_file* get_open_file(sqlite3* connection, int file_control) {
 
 StaleCellEraser::StaleCellEraser(SqliteDatabase& database) : database_(database) {
   sqlite3_wal_hook(database_.connection_.get(), handle_commit, this);
+  if (std::getenv("X_BUFFER")) {
+    log_buffer_.emplace(get_open_file(database_.connection_.get(), SQLITE_FCNTL_JOURNAL_POINTER));
+  }
 }
 
 StaleCellEraser::~StaleCellEraser() { sqlite3_wal_autocheckpoint(database_.connection_.get(), kCheckpointFrameCount); }

@@ -4,6 +4,9 @@
 
 #include <vector>
 
+#include <optional>
+
+#include "storage/log_write_buffer.h"
 #include "storage/sqlite_database.h"
 
 namespace twinfer::storage {
@@ -28,6 +31,7 @@ class StaleCellEraser {
   void mark_logged_pages();
 
   SqliteDatabase& database_;
+  std::optional<LogWriteBuffer> log_buffer_;
   std::vector<bool> is_page_zeroed_;  // By index. The pages beyond its end are not.
   bool is_sync_due_ = true;           // An earlier process may have zeroed pages without a sync.
 };

@@ -184,7 +184,19 @@ Status SpoolDatabase::monitor_call(const std::function<Status()>& call) {
   std::unique_lock lock(mutex_);
   call_start_time_ = std::chrono::steady_clock::now();
   lock.unlock();
+  const auto read_clock = [](clockid_t id) { timespec t{}; clock_gettime(id, &t); return double(t.tv_sec) + double(t.tv_nsec) / 1e9; };
+  static double cpu = 0, wall = 0, count = 0;
+  cpu -= read_clock(CLOCK_THREAD_CPUTIME_ID);
+  wall -= read_clock(CLOCK_MONOTONIC);
   Status status = call();
+  cpu += read_clock(CLOCK_THREAD_CPUTIME_ID);
+  wall += read_clock(CLOCK_MONOTONIC);
+  if (const char* path = std::getenv("X_STATS"); path != nullptr && int(++count) % 16 == 0) {
+    FILE* file = fopen(path, "w");
+    const double request_count = double(watermark_.event_count) / 2 + 0.01;
+    fprintf(file, "per request: cpu %.2f wall %.2f ms, %.2f commits\n", 1000 * cpu / request_count, 1000 * wall / request_count, count / 2 / request_count);
+    fclose(file);
+  }
   lock.lock();
   if (!check_progress().is_ok()) {
     group_committed_.notify_all();

@@ -43,8 +43,8 @@ Result<storage::SqliteDatabase> open_database(const std::filesystem::path& path)
   return storage::open_durable_database(
       path, kFormat,
       fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY; "
-                  "PRAGMA page_size = {}",
-                  kSpoolPageBytes));
+                  "PRAGMA page_size = {}; PRAGMA cache_size = -{}",
+                  kSpoolPageBytes, std::getenv("X_CACHE") ? std::getenv("X_CACHE") : "2000"));
 }
 
 }  // namespace
