@@ -159,6 +159,7 @@ mechanism's formulas and rules.
 - [Audit of the closed list of wrong answers](wrong-answer-audit.md)
 - [Counts by device, and a test for drift](drift.md)
 - [The CPU time of a large image in the gateway](gateway-image-cost.md)
+- [The gateway's rates on idle cores](gateway-rates.md)
 - [A study that retrieves its images](study-from-pacs.md)
 
 ## Operations

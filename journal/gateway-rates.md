@@ -69,7 +69,45 @@ Single runs of 2 to 5 s with 5b85a384 on the same machine. A compressed file's t
 | JPEG-LS | 15.1 | 440 | 410 |
 | Lossless JPEG 2000 | 4.8 | 1,290 | 1,254 |
 
-@FIVE@
+## Five models
+
+5b85a384 gave 31.7, 33.3 and 30.3 images/s against 31.4, 29.8 and 31.5 before, at 131 to 145 ms of CPU time against 151 to 160. Only 4.4 of the 8 cores were busy, so the
+CPU time allows about 57/s. After its acceptance in 75 ms, an image waited 160 ms for its results and 1,200 ms for their delivery, with 48 images in the loop.
+
+**A wrong guess:** SQLite's serial section. It had 14% of the profile, half of that in the log's writes and checkpoints, and it was occupied for 85% of the time.
+But a group commit fills whatever time it has. Commit d0332f70 has switches for the following, and times that section. On idle Zen 3 cores:
+
+| Variant | Images/s | The section's CPU time per request, ms | Its wall time |
+|---|---|---|---|
+| None, three runs | 29.4, 28.7, 30.4 | 3.45 to 3.65 | 5.4 to 5.9 |
+| Joining the log's writes into 64 KiB | 30.1 | 3.30 | 5.4 |
+| That, and a page cache of 32 MiB | 31.1 | 3.13 | 5.1 |
+| Both, and a checkpoint after 32 MiB instead of 4, three runs | 31.4, 29.6, 31.7 | 3.00 to 3.25 | 5.1 to 5.4 |
+| 32 associations instead of 16 | 31.2 | 3.57 | 5.6 |
+| The spool on a tmpfs | 32.5 | 3.21 | 3.6 |
+| PostgreSQL, which has no serial section | 30.9 | | |
+
+No variant moved the rate beyond its range, so the product has none of them. What all runs share is the benchmark's PACS: one Python process, at 1.1 to 1.3 cores, which
+read each overlay in about 60 calls that pass the interpreter's lock. It now runs in eight processes. That is not measured on idle cores, so the cause is an inference.
+SQLite's section would then be the next limit, at 55 images/s by its CPU time alone. Each model stores its own copy of the preview, which is most of a request's bytes.
+
+## Four gateways
+
+Each has 4 Zen 3 cores, and the primary with its synchronous standby is 1 ms away. The images have 64x64 pixels. The target is 200/s, and a loss below a fifth under a snapshot.
+
+| Commit | Images/s | Under one open snapshot, by interval of 9 to 11 s |
+|---|---|---|
+| 8d5ae15f | 282.0 | 272.3 |
+| 5b85a384 | 280.5 | 285.7 |
+| d0332f70 | 263.1 | 273.5, 269.4, 278.8 |
+
+The gateways used 7 of their 16 cores, and the PACS was still one process, so these rates are lower bounds. No snapshot was held for longer than 35 s.
+
+## HL7
+
+With 200 scans/s offered and Orthanc as the PACS, 138, 127 and 148 messages/s arrived over 4, 8 and 16 connections, while the gateway used one core. Each message needs two
+queries. With `hl7_rate.py --mock-pacs` and the default of 4 connections, the queue stayed at 11, 12 and 14 in the thirds of 10 s, and the p99 was 0.13 s. With 8 connections it
+was 17, 15 and 14. So Orthanc's queries were the limit. Each is one run on idle Zen 3 cores.
 
 ## Growth
 
@@ -84,7 +122,18 @@ With five models and 15 probes, including the gateway's polling meanwhile:
 
 Each lookup has gained one level of its index, and the larger spool's rechecks ran during the erasures. No statement of the three reads a range that grows.
 
-The same counts showed a real fault while the spool filled: `UPDATE reports` took 89 buffers on average instead of 12. After an `ANALYZE` of a short queue, both indexes
+On idle Zen 3 cores, `spool_growth.py` gave these medians of 15 in one run, with a synchronous standby, while its SQLite run used the other 16 cores:
+
+| PostgreSQL, ms | 1,000 requests | 30,000 | Ratio |
+|---|---|---|---|
+| Acceptance | 14.0 | 15.3 | 1.1 |
+| Search | 5.2 | 6.6 | 1.3 |
+| Erasure | 21.6 | 32.3 | 1.5 |
+
+That SQLite run took 12.9, 1.6 and 10.3 ms at 1,000 requests, and a limit of 150 s ended it before 30,000. The week below has SQLite's growth without a disk. Its
+occasional erasure of 50 ms also occurred with 30 requests on a busy disk, so it does not follow the size. An erasure syncs several times.
+
+The buffer counts also showed a real fault while the spool filled: `UPDATE reports` took 89 buffers on average instead of 12. After an `ANALYZE` of a short queue, both indexes
 cost the same to the planner, and it chose `reports_by_destination`. Each update then read the destination's whole queue, until the next analysis. The statement now hides
 its destination from the planner. In `auto_explain`, with repeated analyses, only the periodic checks of the lanes also changed their index. They run once a second, and stay.
 
