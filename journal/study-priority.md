@@ -49,6 +49,15 @@ evidence against it.
 | The image returns after a recheck's rejection note | The same | Counts |
 | A correction supersedes the result, and another image's message precedes its own | `superseding_id` | A bound, until a successor's message starts |
 
+A third tester (a model) found two more:
+
+| History | Cause | Now |
+|---|---|---|
+| A correction of the name fails, since no pair answers | Its message replaced the result, and a failure counts as routine | Only a successor with scores replaces a result. Until then it is a bound |
+| `[hl7] models` or `[findings]` changes between two images | Each sent priority was computed again from the configuration | A delivery stores its result's priority, in a field of fixed size |
+
+Passing all models' findings would have fixed only the change of `models`.
+
 ## Costs and limits
 
 - A later image of a study takes one IMAGE query per earlier image, and one more transaction.

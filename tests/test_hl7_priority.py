@@ -3,7 +3,7 @@
 import datetime
 
 import pytest
-from conftest import wait_until
+from conftest import edit_file, wait_until
 from gateway_client import Gateway
 from harness.dicom_peers import Orthanc
 from hl7_receiver import Hl7Receiver, list_observations, validate_message
@@ -189,6 +189,15 @@ def test_superseded_result_is_not_lowered_before_the_message_of_its_successor(si
     assert site.send_retake() == ">=R"
     assert site.send_image(correction) == "R"
     assert site.send_retake() == "R"
+
+
+def test_change_of_the_configuration_lowers_no_sent_priority(private_site):
+    private_site.send_first_image()
+    stop_gateway(private_site.gateway)
+    edit_file(private_site.gateway.config_file, "priority = .stat.", "priority = 'routine'")
+    private_site.gateway.cluster.restart_node("gateway0")
+    assert private_site.send_retake() == "S"
+    assert private_site.send_image(private_site.create_image("positive", StudyInstanceUID=uid.generate_uid())) == "R"
 
 
 def test_silently_truncated_answer_lowers_no_priority(site, monkeypatch):

@@ -70,6 +70,14 @@ def test_truth_with_a_missing_first_image_is_refused(header, onnx_path, run_comp
     assert f"row {len(header) + 1}: image 'absent.png' is neither" in refusal
 
 
+def test_truth_with_a_decimal_column_and_a_missing_first_image_is_refused(
+    onnx_path, run_compare, unseen_scans, tmp_path
+):
+    (tmp_path / "truth.csv").write_text(f"image,age,a,b,c\nabsent.png,7,0,1,0\n{unseen_scans[0].name},0.5,1,0,0")
+    refusal = run_compare(onnx_path, "--truth", tmp_path / "truth.csv", check=False).stderr
+    assert "row 2: image 'absent.png' is neither" in refusal
+
+
 def test_truth_whose_row_index_names_an_image_is_refused(onnx_path, run_twinfer, unseen_scans, tmp_path):
     (tmp_path / "numbered").mkdir()
     for index in range(2):

@@ -37,7 +37,8 @@ Result<TestSet> read_test_set(const CompareOptions& options, std::span<const std
     TWINFER_ASSIGN_OR_RETURN(test_set.paths, imaging::list_scans({options.scan_directory}));
     return test_set;
   }
-  auto rows = compiler::read_expected_scores(options.truth_path, options.scan_directory, labels);
+  auto rows =
+      compiler::read_expected_scores(options.truth_path, options.scan_directory, labels, compiler::ScoreKind::kTruth);
   if (!rows.is_ok()) {
     return add_context(rows.get_error(), fmt::format("--truth {}", options.truth_path.string()));
   }

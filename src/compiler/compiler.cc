@@ -184,8 +184,8 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
     return compile_graph(std::move(imported), std::move(manifest), calibration_directory, options);
   }
   const std::string context = fmt::format("--expected-scores {}", options.expected_scores_path.string());
-  const auto expected =
-      read_expected_scores(options.expected_scores_path, calibration_directory, list_checked_labels(manifest));
+  const auto expected = read_expected_scores(options.expected_scores_path, calibration_directory,
+                                             list_checked_labels(manifest), ScoreKind::kPrediction);
   if (const Status status = expected.is_ok() ? check_float_scores(imported, options, *expected) : expected.get_error();
       !status.is_ok()) {
     return add_context(status.get_error(), context);

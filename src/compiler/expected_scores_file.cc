@@ -223,18 +223,18 @@ Status add_scan(const Row& row, size_t name_column, const std::vector<size_t>& s
 
 // `named_index` is the first row that names an image. Rows without an image and without scores are titles or notes.
 Result<ExpectedScores> read_rows(const std::vector<Row>& rows, size_t named_index, const ImageFinder& finder,
-                                 std::span<const std::string> labels) {
+                                 std::span<const std::string> labels, ScoreKind kind) {
   const auto has_decimals = [](const std::string& cell) {
     return parse_number(cell).value_or(Number{}).last_decimal.has_value();
   };
   const auto is_number = [](const std::string& cell) { return parse_number(cell).has_value(); };
   const Row& named_row = rows[named_index];
   const auto has_decimal_cell = [&](const Row& row) { return std::ranges::any_of(row, has_decimals); };
-  const bool has_only_integers = std::ranges::none_of(rows, has_decimal_cell);
+  const bool has_integer_scores = kind == ScoreKind::kTruth || std::ranges::none_of(rows, has_decimal_cell);
   const auto has_scores = [&](const Row& row) {
     const auto is_label_missing = [&](const std::string& label) { return find_label_cell(row, label) == row.end(); };
     return has_decimal_cell(row) ||
-           (has_only_integers && std::cmp_greater_equal(std::ranges::count_if(row, is_number), labels.size()) &&
+           (has_integer_scores && std::cmp_greater_equal(std::ranges::count_if(row, is_number), labels.size()) &&
             std::ranges::any_of(labels, is_label_missing));
   };
   // An earlier row with scores lacks its image, which add_scan() reports.
@@ -260,7 +260,7 @@ Result<ExpectedScores> read_rows(const std::vector<Row>& rows, size_t named_inde
 }  // namespace
 
 Result<ExpectedScores> read_expected_scores(const fs::path& path, const fs::path& calibration_directory,
-                                            std::span<const std::string> labels) {
+                                            std::span<const std::string> labels, ScoreKind kind) {
   TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, kMaxFileBytes));
   if (contents.find('\0') != std::string::npos) {
     return make_model_error("the file is not UTF-8 text; save it as 'CSV UTF-8'");
@@ -279,7 +279,7 @@ Result<ExpectedScores> read_expected_scores(const fs::path& path, const fs::path
       const std::vector<Row> rows = parse_rows(text, delimiter);
       for (size_t index = 0; index < rows.size(); ++index) {
         if (rows[index].size() > std::max<size_t>(finder.find_name_column(rows[index]), 1)) {
-          return read_rows(rows, index, finder, labels);
+          return read_rows(rows, index, finder, labels, kind);
         }
       }
     }

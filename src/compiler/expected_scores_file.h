@@ -21,11 +21,14 @@ struct ExpectedScores {
   double rounding_error = 0;
 };
 
+// kTruth: the values are 0 and 1, so a row of integers is data even if other cells have decimals.
+enum class ScoreKind : uint8_t { kPrediction, kTruth };
+
 // An image's name is relative to the file, to `calibration_directory` or to the working directory, or is the name of
 // one file below `calibration_directory`. The columns are matched by name if a header has the labels, and by order
 // otherwise.
 Result<ExpectedScores> read_expected_scores(const std::filesystem::path& path,
                                             const std::filesystem::path& calibration_directory,
-                                            std::span<const std::string> labels);
+                                            std::span<const std::string> labels, ScoreKind kind);
 
 }  // namespace twinfer::compiler

@@ -55,7 +55,8 @@ class Hl7Client final : public DestinationClient {
     TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes image, update_attributes(confirmed.image, confirmed.study));
     const std::string reference = get_report_reference(record, confirmed.report.delivery_context);
     // No other message of the study starts from here on, so the PACS's images are later than every sent result.
-    const Result<std::optional<StudyState>> start = context_.queue.start_study_delivery(confirmed.report, reference);
+    const Result<std::optional<StudyState>> start =
+        context_.queue.start_study_delivery(confirmed.report, reference, compute_worklist_priority(findings_, record));
     if (!check_queue_status(start.is_ok() ? Status() : start.get_error()) || !*start) {
       return false;
     }

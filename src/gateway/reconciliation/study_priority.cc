@@ -12,12 +12,17 @@ namespace {
 
 const model::Manifest& get_manifest(const StudyRequest& request) { return request.record.version->manifest; }
 
-// Whether the receiver has a later result of the request's image, or gets one in this message.
+bool has_scores(const StudyRequest& request) {
+  return request.record.state == RequestState::kSucceeded && !request.record.is_out_of_range;
+}
+
+// Whether the receiver has later scores of the request's image, or gets them in this message.
 bool is_replaced(const StudyState& study, const StudyRequest& request) {
   const std::optional<RequestId>& successor_id = request.record.superseding_id;
-  return successor_id == study.own_request.record.id ||
+  return (successor_id == study.own_request.record.id && has_scores(study.own_request)) ||
          std::ranges::any_of(study.other_requests, [&](const StudyRequest& other) {
-           return successor_id == other.record.id && (other.is_started || is_replaced(study, other));
+           return successor_id == other.record.id &&
+                  ((other.is_started && has_scores(other)) || is_replaced(study, other));
          });
 }
 
@@ -163,7 +168,7 @@ StudyPriority compute_study_priority(const SiteFindings& findings, const StudySt
       const bool is_certain =
           (!is_checked || pacs.sent_images) && is_latest_version(study, request) && !may_be_rejected(study, request);
       WorklistPriority& priority = is_certain ? confirmed : bound;
-      priority = std::max(priority, compute_worklist_priority(findings, request.record));
+      priority = std::max({priority, request.sent_priority, compute_worklist_priority(findings, request.record)});
     }
   }
   return {confirmed, bound > confirmed};

@@ -18,6 +18,8 @@ struct StudyRequest {
   bool is_outdated = false;  // A rejection note or a refused correction concerns its image.
   bool is_resent = false;    // Its image has arrived again since the last restore.
   bool skips_query = false;  // An administrator has overridden the PACS's answer.
+  // The priority of its own result at its transmission, since when the configuration may have changed.
+  WorklistPriority sent_priority = WorklistPriority::kRoutine;
 };
 
 // What the spool has for one message's study.

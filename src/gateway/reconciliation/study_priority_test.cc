@@ -73,6 +73,30 @@ TEST_F(StudyPriorityTest, OutdatedResultDoesNotCountAlthoughThePacsHasItsImage) 
   }
 }
 
+TEST_F(StudyPriorityTest, SuccessorWithoutScoresLeavesTheSentResultAsABound) {
+  study_.restore_time = {};
+  study_.own_request = create_request("stat", false);
+  study_.other_requests = {create_request("stat", true)};
+  study_.other_requests[0].is_started = true;
+  study_.other_requests[0].record.id.bytes[0] = 2;
+  study_.other_requests[0].record.superseding_id = study_.own_request.record.id;
+  EXPECT_EQ(compute_priority(), std::pair(kRoutine, false));
+  study_.own_request.record.is_out_of_range = true;
+  EXPECT_EQ(compute_priority(), std::pair(kRoutine, true));
+  study_.own_request.record.is_out_of_range = false;
+  study_.own_request.record.state = RequestState::kFailed;
+  EXPECT_EQ(compute_priority(), std::pair(kRoutine, true));
+
+  // The message of the next image, after that of the failed successor.
+  study_.other_requests.push_back(study_.own_request);
+  study_.other_requests[1].is_started = true;
+  study_.own_request = create_request("stat", false);
+  study_.own_request.record.id.bytes[0] = 1;
+  EXPECT_EQ(compute_priority(), std::pair(kRoutine, true));
+  study_.other_requests[1].record.state = RequestState::kSucceeded;
+  EXPECT_EQ(compute_priority(), std::pair(kRoutine, false));
+}
+
 TEST_F(StudyPriorityTest, HighestPriorityNeedsNoOtherResult) {
   study_.own_request = create_request("stat", true);
   EXPECT_EQ(compute_priority(), std::pair(kStat, false));

@@ -61,7 +61,7 @@ TEST_F(DestinationQueueTest, HoldStopsEveryDestinationAndItsReleaseRepeatsNoDeli
   ASSERT_TRUE(spool_->get_reports().mark_delivered(claim_report().value()).is_ok());
   const LeasedReport message = claim_message().value();
   hold_report(id);
-  EXPECT_FALSE(*spool_->get_reports().start_study_delivery(message, "reference"));
+  EXPECT_FALSE(*spool_->get_reports().start_study_delivery(message, "reference", WorklistPriority::kRoutine));
   EXPECT_FALSE(claim_message());
   ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
   EXPECT_FALSE(claim_report());
@@ -77,13 +77,14 @@ TEST_F(DestinationQueueTest, MessageWaitsWhileAnotherOfItsStudyIsBeingSent) {
   add_image("other study");
   const LeasedReport other = claim_message().value();
 
-  EXPECT_FALSE(queue.start_study_delivery(first, "first")->value().other_requests.at(0).is_started);
-  EXPECT_FALSE(*queue.start_study_delivery(second, "second"));
-  EXPECT_TRUE(queue.start_study_delivery(other, "other")->value().other_requests.empty());
+  EXPECT_FALSE(
+      queue.start_study_delivery(first, "first", WorklistPriority::kRoutine)->value().other_requests.at(0).is_started);
+  EXPECT_FALSE(*queue.start_study_delivery(second, "second", WorklistPriority::kRoutine));
+  EXPECT_TRUE(queue.start_study_delivery(other, "other", WorklistPriority::kRoutine)->value().other_requests.empty());
   ASSERT_TRUE(queue.mark_delivered(first).is_ok());
   advance_clock(std::chrono::seconds(1));
   const std::vector<StudyRequest> study =
-      queue.start_study_delivery(claim_message().value(), "second")->value().other_requests;
+      queue.start_study_delivery(claim_message().value(), "second", WorklistPriority::kRoutine)->value().other_requests;
   ASSERT_EQ(study.size(), 1);
   EXPECT_EQ(study[0].record.id, first_id);
   EXPECT_TRUE(study[0].is_started);
@@ -110,8 +111,10 @@ class Hl7CorrectionTest : public DestinationQueueTest {
   }
   // Returns the other requests that count for the study's priority, if the PACS confirms their images.
   std::vector<RequestId> deliver_message(const LeasedReport& message) {
-    const std::vector<StudyRequest> requests =
-        spool_->get_reports().start_study_delivery(message, "message")->value().other_requests;
+    const std::vector<StudyRequest> requests = spool_->get_reports()
+                                                   .start_study_delivery(message, "message", WorklistPriority::kRoutine)
+                                                   ->value()
+                                                   .other_requests;
     EXPECT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
     std::vector<RequestId> ids;
     for (const StudyRequest& request : requests) {

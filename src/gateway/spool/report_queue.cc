@@ -227,13 +227,15 @@ Result<bool> ReportQueue::start_delivery(const LeasedReport& report, std::string
 }
 
 Result<std::optional<StudyState>> ReportQueue::start_study_delivery(const LeasedReport& report,
-                                                                    std::string_view reference) {
+                                                                    std::string_view reference,
+                                                                    WorklistPriority priority) {
   std::optional<StudyState> study;
   const auto start_transmission = [&](Transaction& transaction, RequestRow& row, wire::Delivery& delivery,
                                       ReportColumns& columns) {
     study = load_study_state(transaction, row, report.record, report.destination);
     if (study) {
       record_start(report, reference, row, delivery);
+      delivery.set_sent_priority(std::max(delivery.sent_priority(), static_cast<uint32_t>(priority)));
     } else {
       columns.lease_token = 0;
       columns.due_us = transaction.get_clock_us() + to_microseconds(kStudyRetryDelay);

@@ -77,7 +77,9 @@ class ReportQueue {
   Result<bool> start_delivery(const LeasedReport& report, std::string_view reference);
   // The same for a message that depends on the rest of its study, and so must not overtake another. Absent in place of
   // false, and also if the destination is being sent another report of the study. This one is then due again soon.
-  Result<std::optional<StudyState>> start_study_delivery(const LeasedReport& report, std::string_view reference);
+  // Stores `priority`, that of the report's own result, for the study's later messages.
+  Result<std::optional<StudyState>> start_study_delivery(const LeasedReport& report, std::string_view reference,
+                                                         WorklistPriority priority);
 
   // Each of these ends the lease, and does nothing if it has already ended.
   // The last report of a request erases the delivery context, and the last one with an overlay the preview.

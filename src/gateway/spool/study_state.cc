@@ -33,7 +33,8 @@ std::optional<StudyState> load_study_state(Transaction& transaction, const Reque
            // A move gives the events other numbers.
            .is_resent = row.stored->move_id() == 0 &&
                         row.stored->last_submission_number() > transaction.get_state().uncertain_event_count(),
-           .skips_query = row.stored->skips_query()});
+           .skips_query = row.stored->skips_query(),
+           .sent_priority = static_cast<WorklistPriority>(delivery != nullptr ? delivery->sent_priority() : 0)});
     }
   }
   for (std::optional<wire::Exclusion>& exclusion : load_exclusions(transaction, ids)) {
