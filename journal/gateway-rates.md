@@ -74,7 +74,7 @@ Single runs of 2 to 5 s with 5b85a384 on the same machine. A compressed file's t
 5b85a384 gave 31.7, 33.3 and 30.3 images/s against 31.4, 29.8 and 31.5 before, at 131 to 145 ms of CPU time against 151 to 160. Only 4.4 of the 8 cores were busy, so the
 CPU time allows about 57/s. After its acceptance in 75 ms, an image waited 160 ms for its results and 1,200 ms for their delivery, with 48 images in the loop.
 
-**A wrong guess:** SQLite's serial section. It had 14% of the profile, half of that in the log's writes and checkpoints, and it was occupied for 85% of the time.
+**The first guess** was SQLite's serial section. It had 14% of the profile, half of that in the log's writes and checkpoints, and it was occupied for 85% of the time.
 But a group commit fills whatever time it has. Commit d0332f70 has switches for the following, and times that section. On idle Zen 3 cores:
 
 | Variant | Images/s | The section's CPU time per request, ms | Its wall time |
@@ -88,8 +88,17 @@ But a group commit fills whatever time it has. Commit d0332f70 has switches for 
 | PostgreSQL, which has no serial section | 30.9 | | |
 
 No variant moved the rate beyond its range, so the product has none of them. What all runs share is the benchmark's PACS: one Python process, at 1.1 to 1.3 cores, which
-read each overlay in about 60 calls that pass the interpreter's lock. It now runs in eight processes. That is not measured on idle cores, so the cause is an inference.
-SQLite's section would then be the next limit, at 55 images/s by its CPU time alone. Each model stores its own copy of the preview, which is most of a request's bytes.
+read each overlay in about 60 calls that pass the interpreter's lock. It now runs in eight processes. With that, 7dee4fe8 alternated between the two databases on a third Zen 3 machine,
+which needed a seventh more CPU time per image than the others:
+
+| Spool | Images/s | CPU time per image, ms | Busy cores of 8 |
+|---|---|---|---|
+| SQLite | 34.6, 33.1, 35.1 | 158 to 162 | 5.3 to 5.6 |
+| PostgreSQL with a synchronous standby, on other cores | 39.6, 42.6, 42.0 | 152 to 162 | 6.4 to 6.6 |
+
+So the PACS had been the first limit, and SQLite is the second: it misses 40/s, and PostgreSQL reaches it in two runs of three. Each model stores its own copy of the preview,
+which is most of a request's bytes in the serial section. One copy per image needs a new table. The switches of d0332f70 save an eighth of that section's CPU time,
+and were not timed again with this PACS. On the same machine, one model gave 98.4 images/s by C-STORE and 95.9 by STOW-RS, in one run each.
 
 ## Four gateways
 
@@ -100,8 +109,10 @@ Each has 4 Zen 3 cores, and the primary with its synchronous standby is 1 ms awa
 | 8d5ae15f | 282.0 | 272.3 |
 | 5b85a384 | 280.5 | 285.7 |
 | d0332f70 | 263.1 | 273.5, 269.4, 278.8 |
+| 7dee4fe8, with the PACS in eight processes | 327.8 | 262.8, 267.5 |
 
-The gateways used 7 of their 16 cores, and the PACS was still one process, so these rates are lower bounds. No snapshot was held for longer than 35 s.
+The gateways used 7 to 9 of their 16 cores. In the first three runs the PACS was one process, which may have hidden the snapshot's cost. The last run lost 19.8% and 18.4%,
+but its host also withheld 75 s of CPU time, so it does not separate the two. No snapshot was held for longer than 35 s.
 
 ## HL7
 
@@ -130,8 +141,8 @@ On idle Zen 3 cores, `spool_growth.py` gave these medians of 15 in one run, with
 | Search | 5.2 | 6.6 | 1.3 |
 | Erasure | 21.6 | 32.3 | 1.5 |
 
-That SQLite run took 12.9, 1.6 and 10.3 ms at 1,000 requests, and a limit of 150 s ended it before 30,000. The week below has SQLite's growth without a disk. Its
-occasional erasure of 50 ms also occurred with 30 requests on a busy disk, so it does not follow the size. An erasure syncs several times.
+A limit of 150 s ended that SQLite run. Alone on the third machine, SQLite took 12.0, 0.7 and 8.1 ms at 1,000 requests, and 14.0, 1.0 and 13.6 ms at 30,000, in one run.
+Its occasional erasure of 50 ms also occurred with 30 requests on a busy disk, so it does not follow the size. An erasure syncs several times.
 
 The buffer counts also showed a real fault while the spool filled: `UPDATE reports` took 89 buffers on average instead of 12. After an `ANALYZE` of a short queue, both indexes
 cost the same to the planner, and it chose `reports_by_destination`. Each update then read the destination's whole queue, until the next analysis. The statement now hides
