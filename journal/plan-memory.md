@@ -48,3 +48,28 @@ that barely fits has 3 MiB and still must peak below 2, and the test with 30 ver
 `test_an_input_whose_share_no_server_accepts_is_refused_at_compilation` fail on 0.1.0. `ModelAdmissionTest` compares the
 account with the allocator for 28 programs, and covers the graphs, the schedules and the input share at publication.
 `DealerTest.PlanAboveTheMemoryLimitIsRefusedBeforeItIsBuilt` covers dealers.
+
+## Transformers: the bound only for the node under construction
+
+With dealers, `twinfer plan` gave ViT-Ti too low a limit, because it omitted the check of the plan. Adding that check showed the real
+fault: ViT-S needed `memory_limit_mib = 27227` in both modes, eight times the bound of its plan. Each step below was counted with
+`twinfer plan` on the same program.
+
+| Account of ViT-S's plan, with dealers | MiB | Limit that the plan needs |
+|---|---|---|
+| The sum of all nodes' bounds, before anything is built | 3,403 | 27,227 |
+| The built gates and stages, and the bound of the next node | 1,529 | 12,238 |
+| Also the built chunks and dealer's actions, instead of their bound | 212 | 1,696 |
+
+The first table rejected counting while building, since one node can take gigabytes. Checking a node's bound before it is lowered answers
+that, and needs only one error path, in the loop over the nodes. A spline also reserves the splines that it builds beside its own.
+The second row was a wrong guess at the cause: the gates were only half of it. With 64-bit words, the bound assumes a chunk for each block, and
+the account had charged that bound for as long as the version was stored.
+
+Four checks use the limit: the share's size, the plan, the schedules, and one scan. A server stops at the first, before it knows the others, so
+it cannot name a sufficient limit. `publish` has the model, and computes that limit with the planner's function. Without dealers it names 6,381 MiB for ViT-S.
+A pair with that limit held one bundle, peaked at 5.4 GiB, and gave the reference's results to `infer` and through a gateway.
+
+The planner also sized every pool at the default of 48 bundles, which is eight minutes of ViT-S's capacity and gave a limit of 159,869 MiB. It now plans at most a
+minute's bundles and at least 4, which gives 43,233 for 8 cores. That minute is a choice, and no load test has checked it. A dealer's default of 3,072 MiB could not hold
+a large model's weight mask, and now follows the machine, as a server's does.

@@ -9,6 +9,7 @@ ResNet-18 and ResNet-50 have pretrained ImageNet weights, from Hugging Face. The
 time or step count, because random weights hide quantization error. Those of FINE_TUNED_NAMES start from ImageNet
 weights, and have one binary score per label. The U-Net learns which pixels of a blurred scan are bright. All take
 3x224x224 pixels in [0, 1] and end in logits. Each export is compared with PyTorch.
+Training uses bfloat16, which is slow on a CPU without instructions for it.
 
 NAME.onnx comes from the TorchScript exporter, and NAME_dynamo.onnx from PyTorch's default one, which needs onnxscript.
 """
