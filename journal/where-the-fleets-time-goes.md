@@ -74,3 +74,39 @@ No scan waits for a bundle at a server: it is refused, and its client tries anot
 - **The last ones were last because of a slower machine**, and not more work: they shared their pair with fewer scans than the typical one. The hosts of the two slowest pairs stole 38% and 28%. Each of 91 flights
   wakes a tunnel and a server on both machines, so a round trip of 43 ms instead of 30 costs 0.6 s. Even idle, those pairs took up to 2.7 s. Clients gave them a third to a half of the median pair's scans.
 - **The retries** were 155 refusals, which cost a round trip each, and 78 second attempts that lost.
+
+## What was tried
+
+A temporary build read its constants from a file, which changed every 15 s during one load of 17 scans/s on 16 pairs. So the variants alternated on the same machines, with the same arrivals
+in each round. From here on, the network also caps each machine at 1 Gbit/s. The cells are over all rounds, and the last column has each round's mean.
+
+| `ac00d4e9`, 3 rounds, 575 scans each | p50; p90; p99, s | Late | Waits for the loop; a worker; the link; the partner, s | Means, s |
+|---|---|---|---|---|
+| Unchanged | 2.71; 3.45; 4.56 | 133 | 0.10; 0.13; 0.42; 1.84 | 2.70, 2.64, 3.08 |
+| The pacer runs 8 ms ahead instead of 1 | 2.65; 3.00; 3.61 | 59 | 0.09; 0.15; 0.05; 2.09 | 2.71, 2.57, 2.72 |
+| Generation never takes the last core beside a scan | 2.63; 3.31; 4.21 | 117 | 0.10; 0.14; 0.36; 1.79 | 2.35, 2.74, 3.01 |
+| Threads wake after 0.1 ms of backlog and 2 ms of stall, for 10% more CPU time | 2.55; 3.11; 4.41 | 75 | 0.10; 0.15; 0.36; 1.74 | 2.89, 2.46, 2.59 |
+| **Generation on its own threads with `SCHED_IDLE`**, for 4% more | 2.46; 2.80; 3.45 | 23 | 0.07; 0.07; 0.29; 1.79 | 2.42, 2.58, 2.46 |
+| That, and the pacer 8 ms ahead | 2.57; 2.86; 3.28 | 26 | 0.08; 0.09; 0.04; 2.09 | 2.56, 2.58, 2.61 |
+
+So the product's part of the delay was **generation, which a scan's tasks and the pacer could not preempt**. A longer lead only moved the queue into the network, where no frame overtakes another.
+Reading the whole wait for the link as the pacer's fault was a wrong guess: about two thirds of it is the other scans' bytes.
+
+| Other machines, 4 rounds, 810 scans each | p50; p90; p99, s | Late | Retried | Means, s |
+|---|---|---|---|---|
+| Before | 2.73; 3.44; 4.75 | 225 | 89 | 2.72, 2.70, 2.71, 3.10 |
+| Generation's tasks yield to the link and to scans (`0ed62383`) | 2.56; 3.06; 3.94 | 101 | 93 | 2.51, 2.41, 2.82, 2.70 |
+| **Also, a report of lag ends** | 2.50; 2.95; 3.61 | 61 | 43 | 2.48, 2.46, 2.59, 2.63 |
+| That with `SCHED_IDLE` instead of the yield points | 2.46; 2.90; 3.37 | 56 | 41 | 2.49, 2.40, 2.53, 2.58 |
+
+The variants ran in this order, so one could inherit the previous one's penalties and queue. The yield points give nearly all of the kernel's preemption. They are in the product, because any other busy process would starve a
+thread with `SCHED_IDLE`, also while it holds a lock.
+
+**Reports of lag.** Of 194 second attempts in 4,182 requests, 173 lost, and half of those had started over 1.9 s after the first attempt. A scan that had once lagged was reported until its end, and its
+client sent the copy whenever a pair had spare capacity. A report now ends once the scan would beat a new attempt. The fleet model's tails did not change.
+
+| Not kept | Result |
+|---|---|
+| Generation pauses while 4 scans run (16 scans/s, 3 rounds of 25 s) | p50 2.22 against 2.39 s, and 19 late scans against 51. But the servers then used 20% less CPU time, and the run's pools fell by 40%: the gain was borrowed. One task beside 3 scans gave 2.18 s, and 27% less |
+| 75 flights instead of 91, by `round_trip_ms = 38` in `[link]` | The wait for the partner fell by 0.2 to 0.4 s, and those for the link and the cores rose by 0.16 s. The net gain of 0.06 to 0.24 s is uncertain: the two fleets shared the machines, and one's refill ran into the other's turn |
+| Other costs in the router | Not built. The 13 busiest pairs had means of 2.45 to 2.66 s with 64 to 213 scans, so the load already follows their speed. The scans ahead and the pair's last 8 s of latencies together explain only 16% of the variance |
