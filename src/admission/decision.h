@@ -25,7 +25,7 @@ inline constexpr uint32_t kUnlimitedOfferCount = UINT32_MAX;
 struct PairLoad {
   Duration target = kDefaultLatencyTarget;
   Duration idle_latency{};          // Half of the target until a scan has finished.
-  bool is_profile_current = false;  // A scan has finished within kProfileLifetime.
+  bool is_profile_current = false;  // A scan has finished within kProfileLifetime, or its backoff.
   Duration penalty{};
   Duration backlog{};       // The time that the pair needs for the bytes that would go before a new scan's.
   Duration scan_time{};     // What one more scan adds to the backlog.

@@ -42,7 +42,7 @@ PairLoad LoadTracker::get_load(const ScanCost& cost, TimePoint now) const {
   PairLoad load{.idle_latency = std::max(get_planned_target(cost) / 2, cost.planned_latency)};
   if (const auto profile = profiles_.find(cost.version_id); profile != profiles_.end()) {
     load.idle_latency = profile->second.times.back();
-    load.is_profile_current = now - profile->second.finish_time < kProfileLifetime;
+    load.is_profile_current = now - profile->second.finish_time < lifetime_factor_ * kProfileLifetime;
   }
   load.target = get_target(cost, load.idle_latency);
   load.penalty = get_penalty(now);
@@ -96,11 +96,11 @@ bool LoadTracker::is_yielding(const ScanCost& cost) const {
 }
 
 Duration LoadTracker::get_penalty(TimePoint now) const {
-  if (now - penalty_.time >= kProfileLifetime) {
+  if (now - penalty_.time >= lifetime_factor_ * kProfileLifetime) {
     return Duration::zero();
   }
   return from_seconds(to_seconds(penalty_.lag) *
-                      std::exp(-to_seconds(now - penalty_.time) / to_seconds(kPenaltyDecayTime)));
+                      std::exp(-to_seconds(now - penalty_.time) / to_seconds(lifetime_factor_ * kPenaltyDecayTime)));
 }
 
 void LoadTracker::record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
@@ -232,12 +232,28 @@ void LoadTracker::update_rate() {
   }
 }
 
+void LoadTracker::update_backoff(const Scan& scan, TimePoint now) {
+  // The scans of one trial count once.
+  if (scan.start_time < miss_time_ || is_yielding(scan.cost)) {
+    return;
+  }
+  if (now - scan.start_time - scan.initial_backlog <= get_planned_target(scan.cost)) {
+    lifetime_factor_ = 1;
+    backoff_count_ = std::max(backoff_count_ - 1, 0);
+    return;
+  }
+  miss_time_ = now;
+  lifetime_factor_ = 1 << backoff_count_;
+  backoff_count_ = std::min(backoff_count_ + 1, kMaxProfileBackoffCount);
+}
+
 void LoadTracker::finish_scan(ScanKey key, TimePoint now) {
   Scan scan = scans_.extract(key).mapped();
   advance_scan(scan, {.frame_fraction = 1, .byte_fraction = 1}, now);
   if (scan.is_interrupted) {
     return;
   }
+  update_backoff(scan, now);
   scan.times.back() = now - scan.start_time;
   IdleProfile& profile =
       profiles_

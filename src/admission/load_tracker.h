@@ -116,6 +116,8 @@ class LoadTracker {
   // Returns the delay that the backlog at its start does not explain.
   Duration update_lag(Scan& scan, const Profile& idle_times, TimePoint now) const;
   void update_rate();
+  // Lengthens the profiles' lifetime if the finished `scan` missed its target for another cause than the backlog.
+  void update_backoff(const Scan& scan, TimePoint now);
   // What each hospital's bucket has received since the session's start.
   double get_credit_bytes(TimePoint now) const;
   // Precedes each change of the rate or of the number of buckets.
@@ -134,6 +136,9 @@ class LoadTracker {
   RateSample sample_;
   TimePoint update_time_;
   Penalty penalty_;
+  int backoff_count_ = 0;    // The doublings after the next miss. A timely scan takes one back.
+  int lifetime_factor_ = 1;  // Of kProfileLifetime and kPenaltyDecayTime.
+  TimePoint miss_time_;
   Penalty confirmed_penalty_;         // At the last progress of any scan.
   double confirmed_bytes_per_s_ = 0;  // Likewise.
 };

@@ -141,6 +141,26 @@ TEST_F(LoadTrackerTest, LagBecomesAPenaltyThatDecays) {
   EXPECT_FALSE(get_load().is_profile_current);
 }
 
+TEST_F(LoadTrackerTest, PairThatKeepsMissingTheTargetIsTriedLessOftenUntilAScanIsTimely) {
+  measure_profile();
+  latency_ = 5s;
+  for (const int factor : {1, 2, 4, 8, 8}) {
+    start_scans(2);
+    run_for(latency_ + factor * kProfileLifetime - 1s);
+    EXPECT_TRUE(get_load().is_profile_current) << factor;
+    EXPECT_GT(get_load().penalty, kLagLimit) << factor;
+    run_for(2s);
+    EXPECT_FALSE(get_load().is_profile_current) << factor;
+    EXPECT_EQ(get_load().penalty, 0s) << factor;
+  }
+  start_scans(1);
+  run_for(latency_ + kProfileLifetime + 1s);
+  latency_ = 1s;
+  start_scans(1);
+  run_for(latency_ + kStep);
+  EXPECT_EQ(get_load().penalty, 0s);
+}
+
 TEST_F(LoadTrackerTest, SlowScanLagsOnlyIfANewAttemptWouldFinishFirst) {
   measure_profile();
   latency_ = 2s;

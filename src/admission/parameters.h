@@ -102,5 +102,8 @@ inline constexpr size_t kMinSubsetSize = kStudyScanCount + 1;
 // Clients ignore an idle latency or a penalty that no scan has confirmed for this long, so that a recovered pair is
 // tried again, however slow it was.
 inline constexpr Duration kProfileLifetime = 2 * kPenaltyDecayTime;
+// Each such trial of a pair that is still slow makes about two scans late, so each doubles both times, up to this
+// often.
+inline constexpr int kMaxProfileBackoffCount = 3;
 
 }  // namespace twinfer::admission
