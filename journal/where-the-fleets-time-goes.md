@@ -3,7 +3,7 @@
 ## Questions for separate machines
 
 On separate machines, no number of pairs held 20 scans/s at a p99 of 3 s, and [no scan had been traced](failures-at-the-peak.md#separate-machines).
-One machine holds three pairs of 4 cores, and does not show the miss.
+One machine holds three pairs of 4 cores, and does not show the miss. Three clusters answered these questions:
 
 1. With 16 pairs at 20 scans/s: which phase of a request grows under load, and which one makes the slowest 1% slow?
 2. What is the fewest pairs that hold 3 s with level pools, and what binds there?
@@ -110,3 +110,43 @@ client sent the copy whenever a pair had spare capacity. A report now ends once 
 | Generation pauses while 4 scans run (16 scans/s, 3 rounds of 25 s) | p50 2.22 against 2.39 s, and 19 late scans against 51. But the servers then used 20% less CPU time, and the run's pools fell by 40%: the gain was borrowed. One task beside 3 scans gave 2.18 s, and 27% less |
 | 75 flights instead of 91, by `round_trip_ms = 38` in `[link]` | The wait for the partner fell by 0.2 to 0.4 s, and those for the link and the cores rose by 0.16 s. The net gain of 0.06 to 0.24 s is uncertain: the two fleets shared the machines, and one's refill ran into the other's turn |
 | Other costs in the router | Not built. The 13 busiest pairs had means of 2.45 to 2.66 s with 64 to 213 scans, so the load already follows their speed. The scans ahead and the pair's last 8 s of latencies together explain only 16% of the variance |
+
+## The second table: 64 pairs and 400 hospitals
+
+`ddf27ef5` has both changes. Four machines sent the scans, in one run with three steps of 50 s. The pools stayed at 139 to 144 of 144 bundles and triples.
+
+| Scans/s; per pair | Scans | p50; p99, s | Late |
+|---|---|---|---|
+| 22; 0.35 | 1,110 | 2.02; 3.59 | 2.6% |
+| 40; 0.63 | 2,004 | 2.14; 3.32 | 2.0% |
+| 60; 0.94 | 3,016 | 2.33; 3.49 | 3.2% |
+
+| Phase at the leader, s | 22 scans/s: typical | Slowest 1% | Pairs: 50%; 90%; last | 60 scans/s: typical | Slowest 1% | Pairs: 50%; 90%; last |
+|---|---|---|---|---|---|---|
+| Wait in the client, and earlier attempts | 0.00 | 0.00 | 0.00; 0.04; 0.09 | 0.00 | 0.77 | 0.00; 0.04; 0.07 |
+| Upload and reply | 0.03 | 0.04 | 0.03; 0.05; 0.10 | 0.03 | 0.06 | 0.03; 0.04; 0.06 |
+| Wait for the follower's share | 0.02 | 0.04 | 0.02; 0.03; 0.06 | 0.03 | 0.03 | 0.03; 0.03; 0.04 |
+| Two ledger syncs and a round trip | 0.05 | 0.12 | 0.05; 0.08; 0.16 | 0.05 | 0.06 | 0.05; 0.06; 0.11 |
+| Compute | 0.15 | 0.22 | 0.15; 0.20; 0.44 | 0.15 | 0.18 | 0.15; 0.18; 0.27 |
+| Wait for the event loop | 0.04 | 0.11 | 0.05; 0.07; 0.28 | 0.06 | 0.10 | 0.06; 0.08; 0.19 |
+| Wait for a worker | 0.04 | 0.09 | 0.05; 0.06; 0.14 | 0.06 | 0.09 | 0.06; 0.08; 0.13 |
+| Wait for the link | 0.15 | 0.20 | 0.15; 0.19; 0.35 | 0.26 | 0.27 | 0.25; 0.30; 0.43 |
+| Wait for the partner | 1.53 | **3.37** | 1.60; 2.07; **3.62** | 1.69 | 2.40 | 1.72; 2.02; **3.31** |
+| Latency | 2.02 | 4.19 | 2.12; 2.61; 4.25 | 2.34 | 3.95 | 2.39; 2.69; 4.10 |
+
+| Share of 4 cores, % | The server | Others | Stolen | Disk | Idle | Run queue | Sending, of the link |
+|---|---|---|---|---|---|---|---|
+| 22 scans/s: 50%; 90% of the machines | 18; 26 | 6; 9 | 4; 11 | 0.03; 0.05 | 70; 82 | 5; 9 | 13; 23 |
+| The three last pairs' worse machines | 10, 10, 4 | 3, 3, 4 | **28, 26, 25** | 0.03, 0.06, 0.03 | 59, 61, 66 | 7, 7, 2 | 4, 4, 2 |
+| 60 scans/s: 50%; 90% | 50; 64 | 13; 18 | 4; 16 | 0.04; 0.07 | 31; 59 | 19; 25 | 40; 55 |
+
+**The bottleneck had moved: the p99 no longer followed the load.** About five pairs had a slow host for minutes, and took 3.3 to 5.4 s for a single scan. A pair's penalty and idle latency expired after 20 s, so it then
+looked like the best one. The histories show two or three scans on each of them every 26 s, nearly all late. That costs the same number of scans at any load, so more pairs made it worse. The fleet model had not shown it, since it has one fault at a time
+and its slow pairs get second attempts that win.
+
+| Option | Verdict |
+|---|---|
+| A fixed lifetime of 160 s | One hiccup would take a healthy pair out of a full fleet for minutes |
+| Trials with a canary or a second attempt | It needs one client to own the trial, and `infer` and `load` have no canaries |
+| A penalty from TCP's round trip | It costs no scan, but the slow pairs' 41 to 49 ms overlap a busy healthy pair's 40 |
+| **The lifetime doubles with each trial that misses the target, up to 160 s** | Only the leader changes. One timely scan restores 20 s, and takes back one doubling |
