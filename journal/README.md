@@ -107,6 +107,7 @@ mechanism's formulas and rules.
 - [A packet-level link for the benchmarks](packet-link.md)
 - [One bounded cache for large buffers](buffer-cache.md)
 - [Bounding a plan's memory](plan-memory.md)
+- [Large networks: where the time goes, and which exports compile](large-networks.md)
 - [Choosing a dealer, and when an order fails](dealer-selection.md)
 
 ## Scheduling
