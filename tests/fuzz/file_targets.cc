@@ -248,8 +248,9 @@ void add_file_targets(Targets& targets) {
       [](std::string_view input) {
         std::filesystem::create_directory("scans");
         write_input("scans/a.png", "");
-        std::ignore = compiler::read_expected_scores(write_input("input.csv", input), "scans",
-                                                     std::vector<std::string>{"x", "y"});
+        std::ignore =
+            compiler::read_expected_scores(write_input("input.csv", input), "scans", std::vector<std::string>{"x", "y"},
+                                           compiler::ScoreKind::kPrediction);
       },
       [] {
         return std::vector<std::string>{"scan,y,x\na.png,0.25,7.5e-1\n", "a;\"25,0%\";0,75\r\n"};
