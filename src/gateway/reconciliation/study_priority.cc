@@ -26,9 +26,7 @@ bool is_replaced(const StudyState& study, const StudyRequest& request) {
          });
 }
 
-bool is_sent_result(const StudyState& study, const StudyRequest& request) {
-  return request.is_started && !request.is_outdated && !is_replaced(study, request);
-}
+bool is_sent_result(const StudyRequest& request) { return request.is_started && !request.is_outdated; }
 
 // Otherwise the result may still be right, as after a merge of two Patient IDs or a correction of the name.
 bool is_latest_version(const StudyState& study, const StudyRequest& request) {
@@ -140,7 +138,7 @@ std::vector<wire::ImageIdentifiers> list_unconfirmed_images(const StudyState& st
   std::vector<wire::ImageIdentifiers> images;
   std::set<std::string> uids;
   for (const StudyRequest& request : study.other_requests) {
-    if (is_sent_result(study, request) && needs_confirmation(study, request) &&
+    if (is_sent_result(request) && needs_confirmation(study, request) &&
         uids.insert(request.image.sop_instance_uid()).second) {
       images.push_back(request.image);
     }
@@ -163,7 +161,7 @@ StudyPriority compute_study_priority(const SiteFindings& findings, const StudySt
       may_lack_results(study, study_date) ? bound_lost_priority(findings, study, pacs.all_images) : confirmed;
   for (const StudyRequest& request : study.other_requests) {
     const bool is_checked = needs_confirmation(study, request);
-    if (is_sent_result(study, request) &&
+    if (is_sent_result(request) && !is_replaced(study, request) &&
         !(is_checked && pacs.sent_images && !is_confirmed(request, *pacs.sent_images))) {
       const bool is_certain =
           (!is_checked || pacs.sent_images) && is_latest_version(study, request) && !may_be_rejected(study, request);

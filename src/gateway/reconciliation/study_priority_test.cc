@@ -97,6 +97,18 @@ TEST_F(StudyPriorityTest, SuccessorWithoutScoresLeavesTheSentResultAsABound) {
   EXPECT_EQ(compute_priority(), std::pair(kRoutine, false));
 }
 
+TEST_F(StudyPriorityTest, QueriesDoNotDependOnTheResultOfASuccessor) {
+  study_.own_request.skips_query = true;
+  study_.other_requests = {create_request("asap", true)};
+  study_.other_requests[0].is_started = true;
+  study_.other_requests[0].record.id.bytes[0] = 1;
+  study_.other_requests[0].record.superseding_id = study_.own_request.record.id;
+  for (const bool is_out_of_range : {false, true}) {
+    study_.own_request.record.is_out_of_range = is_out_of_range;
+    EXPECT_EQ(list_unconfirmed_images(study_).size(), 1);
+  }
+}
+
 TEST_F(StudyPriorityTest, HighestPriorityNeedsNoOtherResult) {
   study_.own_request = create_request("stat", true);
   EXPECT_EQ(compute_priority(), std::pair(kStat, false));
