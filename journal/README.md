@@ -203,6 +203,7 @@ mechanism's formulas and rules.
 - [Timing in the tests of real processes](timing-in-tests.md)
 - [Privacy review of the carry networks and the OT kernels](carry-privacy-review.md)
 - [Review of the tests that changed for timing and speed](timing-test-review.md)
+- [Review of the tests and the privacy of release 0.3.0](release-test-review.md)
 
 ## Measurements of earlier releases
 
