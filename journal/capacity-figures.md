@@ -168,3 +168,21 @@ the benchmark now prevents. An idle scan took 1.63 s (median of nine).
 
 So the plan is within 15% where the link binds, and **misses that where the cores bind**, on the safe side. We did not refit it: on this machine, the neighbours alone
 moved one build's CPU time between 1.0 and 1.6 core-s, which no constant covers.
+
+## Release 0.3.0 against 0.2.1
+
+`7dd6bfc` and `e8fd93bc` alternated three times on a VM with 32 Zen 3 cores (family 25), by the [method](#method) above, with the seeds 6601 to 6603, 20 s of overload and windows of
+16 s. Every result equalled the reference. The host was busier than in the earlier series: the virtual CPUs waited 3, 158 and 32 s for it under 0.2.1, and 2, 21 and 14 s under `e8fd93bc`.
+
+| Pairs | Build | Scans/s | Core-s per server and scan | Cores idle, % | Link idle, % |
+|---|---|---|---|---|---|
+| One, 14 cores, 5 Gbit/s | 0.2.1 | 3.56, 3.36, 3.02 | 3.01, 3.24, 3.62 | 23, 22, 22 | 67, 68, 71 |
+| | `e8fd93bc` | 7.30, 6.97, 6.46 | 1.76, 1.81, 1.92 | 8, 10, 11 | 37, 39, 43 |
+| | Ratio | 2.05, 2.07, 2.14 | 0.58, 0.56, 0.53 | | |
+| Three, 4 cores, 1 Gbit/s | 0.2.1 | 2.10, 1.72, 1.97 | 5.46, 6.20, 5.85 | 4, 11, 4 | 73, 78, 75 |
+| | `e8fd93bc` | 6.10, 5.31, 5.62 | 1.92, 2.20, 2.09 | 3, 2, 2 | 16, 27, 24 |
+| | Ratio | 2.90, 3.09, 2.85 | 0.35, 0.35, 0.36 | | |
+
+Twice the rate and 0.6 of the CPU time are met in every round. On Zen 3, the cores now bind the small pairs too: 2 to 3% idle, instead of 15 to 19%.
+
+An idle scan on one small pair with `pool_bundle_count=8` took 1.64, 1.65 and 1.64 s, against 1.50, 1.51 and 1.53 s in 0.2.1 (medians of nine). The first scan after a publication took 3.47, 3.45 and 3.69 s, against 4.39, 4.79 and 4.93 s.
