@@ -107,6 +107,7 @@ mechanism's formulas and rules.
 - [A packet-level link for the benchmarks](packet-link.md)
 - [One bounded cache for large buffers](buffer-cache.md)
 - [Bounding a plan's memory](plan-memory.md)
+- [Large networks: where the time goes, and which exports compile](large-networks.md)
 - [Choosing a dealer, and when an order fails](dealer-selection.md)
 
 ## Scheduling
@@ -202,6 +203,7 @@ mechanism's formulas and rules.
 - [Timing in the tests of real processes](timing-in-tests.md)
 - [Privacy review of the carry networks and the OT kernels](carry-privacy-review.md)
 - [Review of the tests that changed for timing and speed](timing-test-review.md)
+- [Review of the tests and the privacy of release 0.3.0](release-test-review.md)
 
 ## Measurements of earlier releases
 
