@@ -161,4 +161,4 @@ took 8 to 35 ns. Each row is one run, in this order. The loads had the same 241 
 
 Fewer flights shorten an idle scan, but not a loaded one, so that guess is not supported. Release 0.2.1 misses too, so the miss is no regression. A first run of `8065483b`, with other
 arrivals and 30 s after the publication, had 2.71 and 4.31 s, probably because the pools were still filling. The cause of the delay under load is unknown: no scan was traced, and we did not
-separate the tunnels and the hosts from the product. The next run should trace late scans.
+separate the tunnels and the hosts from the product. [Later runs](where-the-fleets-time-goes.md) traced every scan.

@@ -95,7 +95,7 @@ Reading the whole wait for the link as the pacer's fault was a wrong guess: abou
 | Other machines, 4 rounds, 810 scans each | p50; p90; p99, s | Late | Retried | Means, s |
 |---|---|---|---|---|
 | Before | 2.73; 3.44; 4.75 | 225 | 89 | 2.72, 2.70, 2.71, 3.10 |
-| Generation's tasks yield to the link and to scans (`0ed62383`) | 2.56; 3.06; 3.94 | 101 | 93 | 2.51, 2.41, 2.82, 2.70 |
+| Generation's tasks yield to the link and to scans (a draft of `0ed62383`) | 2.56; 3.06; 3.94 | 101 | 93 | 2.51, 2.41, 2.82, 2.70 |
 | **Also, a report of lag ends** | 2.50; 2.95; 3.61 | 61 | 43 | 2.48, 2.46, 2.59, 2.63 |
 | That with `SCHED_IDLE` instead of the yield points | 2.46; 2.90; 3.37 | 56 | 41 | 2.49, 2.40, 2.53, 2.58 |
 
@@ -150,3 +150,56 @@ and its slow pairs get second attempts that win.
 | Trials with a canary or a second attempt | It needs one client to own the trial, and `infer` and `load` have no canaries |
 | A penalty from TCP's round trip | It costs no scan, but the slow pairs' 41 to 49 ms overlap a busy healthy pair's 40 |
 | **The lifetime doubles with each trial that misses the target, up to 160 s** | Only the leader changes. One timely scan restores 20 s, and takes back one doubling |
+
+`4816035b` has it. It alternated with `ddf27ef5` on 32 pairs at 20 scans/s, for 145 s from a restart each, with the same arrivals in each column. The two also differ by that half hour's other merges. The pools ended within 8% of their start, or above it.
+
+| p50; p99, s; late scans; mean stolen time | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| With the backoff | **2.07; 2.95**; 26; 5.2% | 2.30; 4.00; 139; 8.0% | 2.46; 4.32; 306; 10.7% |
+| Without | 2.29; 3.93; 110; 8.2% | 2.18; 3.41; 76; 7.0% | 2.29; 4.50; 182; 9.6% |
+
+**These runs show no gain.** The p99 follows the stolen time in both builds, and the backoff had more late scans in two of three columns, in which its hosts were also busier. On these machines, slowness came and went, and a run had time for only two doublings.
+
+So one more run had both builds at once, on every other pair of 32, and three pairs of each got 45 ms more round trip. It had 16 scans/s for 290 s.
+
+| The three slow pairs | Scans sent to each | Late |
+|---|---|---|
+| Without the backoff | 27, 25, 27 | 75 |
+| **With it** | 8, 6, 7 | 21 |
+
+It removes 72% of the late scans of a pair that stays slow, and more in a longer run. It does nothing against slowness that comes and goes.
+
+## The fewest pairs
+
+**No size held 20 scans/s at 3 s in every run, so the goal of 8 pairs is missed.** 32 pairs held it in one of three runs of the final policy, with level pools. The 21 that remained after a loss did not.
+
+| What stands in the way | The measurement |
+|---|---|
+| CPU time: below about 16 such pairs, the pools fall | A pair saturates at 1.1 to 1.25 scans/s. A scan takes 2.1 to 2.2 core-s of the server, mostly for generation, 0.5 of the tunnel and the kernel, and the host steals 0.3 to 0.6. Eight pairs have 1.6 in all |
+| The link: 8 pairs would fill it with the small LPN tables | 49 to 53 MB per scan are 980 to 1,060 Mbit/s at 2.5 scans/s |
+| 91 flights: each millisecond of round trip costs 45 ms | The wait for the partner is 75% of the typical scan and 80% of the slowest 1% at 22 scans/s. A machine whose host steals a quarter of its time misses 3 s with a single scan |
+
+The typical scan is within 1.2 to 1.5 times the limit of 1.70 s, and the p99 within 1.7 to 2.6 times. Waits for a worker and the event loop are now 0.09 to 0.12 s, so little remains for scheduling. Fewer flights, dedicated cores and
+fewer OTs would gain more. All these machines were Zen 3, on which an OT takes up to twice as long as on Zen 5.
+
+## Failures and many models
+
+The goals' rates assume pairs that saturate at 2.5 scans/s, which is twice what these did. Each row is one run unless it says otherwise.
+
+| Case | Result | Goal |
+|---|---|---|
+| The silent loss of 11 of 32 pairs at 20 scans/s (the two builds above) | None of 1,988 requests failed. The scans around the loss took at most 5.97 s. p99 3.61 s before and 4.14 s after, and the pools fell by 17% | No failure and the 10 s are met. **The p99 is missed** |
+| A cut of 60 s: 64 pairs, 400 hospitals, 46 scans/s (`ddf27ef5`), or two thirds of the 69 at which they then drained | None of 15,299 requests failed. Every pair had a result after 15.6 s. The backlog was gone after 136 s. New scans from 15 s on: p50 2.46, p99 5.74 s. No server's memory grew by over 0.2% | No failure and the memory are met. **The 15 s, the 120 s and timely new scans are missed** |
+| A cut of 60 s: 6 pairs, 5.9 scans/s, or 79% of their 7.5 (`ac00d4e9` with `SCHED_IDLE`) | None of 1,408 failed. 9.4 s; 186 s. New scans: p50 2.69 s, and 31% late | The same, but the 15 s are met |
+| 20 models with a rollback version each: 8 pairs with 6 GiB, 3.2 scans/s, three runs of 200 s (`4816035b`) | All 1,907 have results. p50 2.43, 2.44, 2.86 s; p99 5.77, 4.63, 6.69 s. The rarest model: median 2.54 s, 7 of 26 late. At most 5,664 MiB resident | **Missed** |
+| Two pairs at half of the goal's rates, two runs of 300 s (`4816035b`), without a flood | ResNet-18: p50 2.87 and 2.95 s, p99 4.8 s. DenseNet-121: all 11 within 15.3 s | ResNet-18 is **missed**, and DenseNet met |
+| The same during a flood of DenseNet-121 | ResNet-18: p50 4.00 and 2.75 s, p99 28.5 and 4.65 s. Live DenseNet: 16 of 21 over 20 s, of which one was refused. The flood: 0.10 and 0.17 scans/s | **Missed**, except for the flood's rate |
+| A year of usage counters on 8 local pairs | `usage --archive` has a peak of 125 MiB. It takes 57 s at first, and then 11 s, on busy cores | Met |
+
+- **The cuts** drain at the pairs' capacity, so their times follow from the load: 3,656 scans with 23 per second to spare. The one process of each client machine, with 100 hospitals, filled a core meanwhile.
+- **Twenty models** have two pairs each, whatever their demand, and the activation warned that the last one did not fit. So a client cannot avoid a slow pair: one had a mean of 3.9 s, and the best of 2.5 s. In the second run, a typical scan
+  waited 0.01 s in its client, and the slowest 1% waited 3.8 s for the partner. A scan cost 3.5 core-s instead of 2.2, and we did not find out why.
+- **DenseNet-121 had a pool of one bundle** in a first run at 70% of the rates, since ResNet-18's 48 bundles took all of the slots' memory. Even without a flood, a study's third scan took 24 and 32 s. A slower model now keeps the bundles of one study, in at most a third of that memory,
+  so that ResNet-18 has fewer. In the later runs no such scan took over 15.3 s, at a lower load.
+- **A flood still wins too much.** It takes each bundle of the slow model when none of its scans is running, so a live study waits for up to its deadline of 30 s. In the first run, the hosts stole a third of one machine of each pair, and the flood's
+  generation helped to empty ResNet-18's pool. Not built: bulk scans of a slow model that start only from a full pool.
