@@ -10,6 +10,9 @@ mechanism's formulas and rules.
 ## Where the time goes
 
 - [Where the fleet's time goes](where-the-fleets-time-goes.md)
+- [Where one pair's time goes](where-a-pairs-time-goes.md)
+- [Why a saturated pair's link and cores were both idle](link-idle-time.md)
+- [Where a deep scan's and a restart's time goes](deep-latency.md)
 
 ## Without a dealer
 
@@ -35,6 +38,7 @@ mechanism's formulas and rules.
 - [Kernels for short fractions](short-fraction-kernels.md)
 - [Short fractions](short-fractions.md)
 - [Saturated capacity against release 0.2.1](capacity-figures.md)
+- [Release 0.3.0's capacity on Zen 5](zen5-capacity.md)
 - [Carry networks and the price of an OT](carry-networks.md)
 - [OT generation: the distance to the roofline](ot-roofline.md)
 - [Restarts, row bands, and the search for bit widths](restart-and-bands.md)

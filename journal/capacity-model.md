@@ -120,4 +120,4 @@ error of the second row.
 
 On separate 4-core Zen 5 machines with 0.2.0 and without dealers,
 with `--core-speed 1.3`, the CPU time was within 10%. Their cores also carried
-[network tunnels](../docs/performance.md#limits), which took a quarter of them: leave such cores out of `--server-cores`.
+network tunnels, which took a quarter of them: leave such cores out of `--server-cores`.

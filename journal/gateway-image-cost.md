@@ -63,7 +63,7 @@ decodes once for each windowing among them. The gateway therefore resolves all v
 all its models refuse the file.
 
 With five models that each crop another fraction, an image took 180 ms, against 1,102 ms in release 0.2.1. With one model it took 87 to 93 ms in three runs, against
-166 to 174 ms. [Performance](../docs/performance.md#gateways) has the conditions. [The gateway's rates](gateway-rates.md) continues on idle cores.
+166 to 174 ms. These are CPU times on 2 cores of a saturated Intel family 6 machine, with both versions running at once. [The gateway's rates](gateway-rates.md) continues on idle cores.
 
 ## What remains
 

@@ -59,6 +59,14 @@ refused at its deadline. The first two runs timed a recovery only up to 12 s. In
 examined, those waited in an outage's backlog, and an evaluation took 2.5 to 4 s instead of 1.6 s, so the pairs probably lacked CPU time. One run was so slow
 that it ended without a server's pause. These runs cannot show whether the limits hold on free cores.
 
+### The release, on free cores
+
+The same eight combinations ran once more with new seeds, on `97ae2e21`, which has the release's product code. They ran side by side on 32 otherwise idle Zen 5 cores: 2,840 gateway requests, 603 direct ones
+and 179 faults. **No promise and no time limit was violated**, and the checker found each of its 280 applicable planted violations. The slowest recovery took 9.8 s for ResNet-18 without dealers, 3.5 s with them,
+and at most 2.8 s in the other rows. So the missed limits above were mostly a lack of CPU time, but the 10 s have almost no margin without dealers, and the next section's issue stays.
+
+Under load and by the runbook, that code also upgraded from 0.2.1 on both spools and in both modes, from 0.2.0 on both spools, and from 0.1.0. None of 1,769 uploads and 1,557 DICOM instances was lost, wrong or duplicated.
+
 ### A copied share delays the recovery
 
 A server that lacks the active version copies its share first, at an eighth of the link's rate while the source runs scans. For

@@ -20,7 +20,7 @@ Measured figures were not repeated, and the reviewer did not inspect the machine
 
 | | Change | What is lost | Smallest remedy | State |
 |---|---|---|---|---|
-| 1 | The [promise check](promise-check-0-3.md#results) missed the recovery limit with ResNet-18, and the manual now exempts a server that copies a large share | The promise is narrower, and the product is unchanged. The runs shared overloaded cores, and preceded the early refill and the backoff for slow pairs | Repeat the two ResNet-18 rows with the release on free cores. If they still miss, give a restarted server's copy the full rate | **Open**, and stated in the known issues |
+| 1 | The [promise check](promise-check-0-3.md#results) missed the recovery limit with ResNet-18, and the manual now exempts a server that copies a large share | The promise is narrower, and the product is unchanged. The runs shared overloaded cores, and preceded the early refill and the backoff for slow pairs | Repeat the two ResNet-18 rows with the release on free cores. If they still miss, give a restarted server's copy the full rate | The developers' [repeat](promise-check-0-3.md#the-release-on-free-cores) met every limit, with 9.8 s. The known issue stays |
 | 2 | `Hl7CorrectionTest`'s helper now omits outdated requests itself, which the product used to do for it | No test failed if a rejected image's result counted for a priority | A unit test of the priority with an outdated request | Fixed in 1d9adbd9 |
 | 3 | A session with over 32 connections fills its pool before it is ready | That is the default, but the simulation used at most 16, so its checks never reached this path | A crash test with more connections | Fixed in 06702d42. The random scenarios still draw at most 4 |
 | 4 | Only a successor with scores replaces a sent result | The out-of-range bit could add one C-FIND, after a change of the model's views or a release without the query | Select the queries without the successor's result | Fixed in 3a1dd836 |

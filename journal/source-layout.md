@@ -11,5 +11,7 @@ cluster. Tests and benchmarks had four cluster drivers and four metrics parsers,
 | Metrics go through prometheus-client's parser | Prefix matches and regular expressions. One of them matched a label's text anywhere in the line |
 | The promise checker is in the harness, and its command line in `bench/faults/` | Tests that import a benchmark |
 
+The design study's stress scripts import `harness.processes.read_machine_cpu_ticks`, which d58878e6 deleted with the expected failure after CPU steal. It has no successor: they must read `/proc/stat` themselves.
+
 Merging the drivers exposed a fault in one: `bench/models.py` passed `--dealers` to `cluster down`, which has no such flag.
 `tests/runbook_fleet.py` remains a driver of its own, because its job is to run the manual's commands.
