@@ -186,3 +186,23 @@ moved one build's CPU time between 1.0 and 1.6 core-s, which no constant covers.
 Twice the rate and 0.6 of the CPU time are met in every round. On Zen 3, the cores now bind the small pairs too: 2 to 3% idle, instead of 15 to 19%.
 
 An idle scan on one small pair with `pool_bundle_count=8` took 1.64, 1.65 and 1.64 s, against 1.50, 1.51 and 1.53 s in 0.2.1 (medians of nine). The first scan after a publication took 3.47, 3.45 and 3.69 s, against 4.39, 4.79 and 4.93 s.
+
+## With dealers, against the first working version
+
+`806deed` and `323b03e8` alternated three times on another such VM, each with a model from its own compiler. One pair with 4 cores per server and 1 Gbit/s, and two dealers with one core each:
+`run.py --duration-s 40 target/one_pair overload`, with the seeds 7701 to 7703. The two rows ran side by side. Every result equalled the reference. Over whole rounds, which included
+[another measurement](link-idle-time.md#what-it-costs-a-large-pair), the virtual CPUs waited 218, 181 and 1 s for the host under `806deed`, and 201, 22 and 5 s under `323b03e8`.
+
+| | `806deed` | `323b03e8` |
+|---|---|---|
+| An idle scan, s (medians of nine) | 1.48, 1.47, 1.47 | 1.41, 1.39, 1.40 |
+| At 4.12, 4.30 and 3.95 scans/s: p50, s | 1.88, 2.11, 1.77 | 1.56, 1.56, 1.53 |
+| p99 of about 165 scans, s; none was refused | 2.73, **3.55**, 2.53 | 2.53, 2.15, 1.95 |
+| Core-s per scan of the leader | 0.358, 0.351, 0.309 | 0.231, 0.229, 0.241 |
+| The same of the dealers | 0.192, 0.191, 0.161 | 0.133, 0.132, 0.136 |
+| MB per scan to the partner; from the dealers | 20.8; 74.9 | 17.3; 63.0 |
+| At 8.3 to 8.8 offered scans/s: served per s | 5.88, 5.95, 5.98 | 6.45, 6.48, 6.55 |
+| Results within 3 s, per s | 0.48, 0.30, 0.30 | 5.67, 5.58, 6.08 |
+| Link idle in that overload, % | 2, 1, 0 | 12, 11, 11 |
+
+The saturated rate rose by 9%, although a scan sends 17% less: in an overload, the later build leaves a ninth of the link idle. Admission bounds its backlog, which is the likely cause. No run traced it.

@@ -60,6 +60,20 @@ The kernel lets a running thread of equal weight finish its time slice, which is
 The medians differ by 18%. The link's limit is 2.69 scans/s, and a window holds only 40 scans, so one more or less is 2.5%. The other cores' load moved
 the CPU time of one build between 1.0 and 1.6 core-s, so these runs do not show what yielding costs. In two profiles, the kernel had 9.05% before and after.
 
+## What it costs a large pair
+
+One pair with 14 cores and 5 Gbit/s on a Zen 3 VM (family 25), which its cores limit. `323b03e8` alternated with the same commit without the call of the yield handler, under 18 s of overload:
+
+| | Scans/s | Cores idle, % | Core-s per scan | The virtual CPUs' wait for the host, s |
+|---|---|---|---|---|
+| Without yield points | 5.00, 5.57, 7.98 | 40, 29, 5 | 1.69, 1.77, 1.67 | 218, 181, 1 |
+| With them | 3.92, 7.54, 6.94 | 52, 9, 9 | 1.71, 1.69, 1.84 | 201, 22, 5 |
+
+The host spoiled three of the six runs, so the rates prove nothing. But the cores' idle time is consistent over four VMs: 4 to 6% in every undisturbed run without yield points, and 8 to 11% in all five
+with them ([the others](capacity-figures.md)). **So they probably cost a large, CPU-bound pair about 4% of its rate, and the last round alone shows 13%.** Our guess is that a thread which yields delays its segment, while other workers
+wait for the iteration's end. The remedy to try is to return from the yield at once while a worker is free. On the small pair that variant was equal (2.46 against 2.42 scans/s over lossy packets, one run each), so we
+dropped it. We had not timed it on a large pair.
+
 ## The mechanism
 
 `yield_to_urgent_tasks()` follows each group of trees and each step of a lattice task. At most every 0.2 ms it polls the sockets and timers, and
