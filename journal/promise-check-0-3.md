@@ -62,8 +62,10 @@ that it ended without a server's pause. These runs cannot show whether the limit
 ### The release, on free cores
 
 The same eight combinations ran once more with new seeds, on `97ae2e21`, which has the release's product code. They ran side by side on 32 otherwise idle Zen 5 cores: 2,840 gateway requests, 603 direct ones
-and 179 faults. **No promise and no time limit was violated**, and the checker found each of its 280 applicable planted violations. The slowest recovery took 9.8 s for ResNet-18 without dealers, 3.5 s with them,
+and 179 faults. **The checker found no violation, of a time limit either**, and it found each of its 280 applicable planted violations. The slowest recovery took 9.8 s for ResNet-18 without dealers, 3.5 s with them,
 and at most 2.8 s in the other rows. So the missed limits above were mostly a lack of CPU time, but the 10 s have almost no margin without dealers, and the next section's issue stays.
+In four combinations, `usage` lacked 6 to 9 of the 16 to 33 requests of `infer` processes that had exited, which the checker [allows](#allowed-by-the-checker). Those runs gave servers empty and old disks
+without an archive. That is the likely cause, and was not confirmed.
 
 Under load and by the runbook, that code also upgraded from 0.2.1 on both spools and in both modes, from 0.2.0 on both spools, and from 0.1.0. None of 1,769 uploads and 1,557 DICOM instances was lost, wrong or duplicated.
 
