@@ -1,10 +1,12 @@
 # Large networks: where the time goes, and which exports compile
 
-All runs here are single ones on shared Zen 5 cores with a load average of 60 to 130. CPU times and counts hold; no wall time is a latency.
+All runs here, except the one on an idle pair, are single ones on shared Zen 5 cores with a load average of 60 to 130. CPU times and counts hold; no wall time is a latency.
 
 ## Where a scan's time goes
 
-**The idle latencies of ConvNeXt-T, ViT-S and ViT-B are still unmeasured.** The one attempt on an idle machine ended in its set-up after 15 minutes, without
+On an idle Zen 5 pair of `97ae2e21` with 14 cores per server and 1 Gbit/s, ConvNeXt-T took 10.85 and 10.87 s, and 10.9 s through a gateway, with exact results (`bench/pair/idle_scans.py`). Its pool had two bundles and no
+further triples. **The idle latencies of ViT-S and ViT-B are still unmeasured.** With that pool, limits of 130 and 190 s around the script ended their runs, at an unrecorded stage. With the default pool, ViT-S's was
+still filling after 230 s. An earlier attempt on another idle machine ended in its set-up after 15 minutes, without
 output. It trained the models there in bfloat16, which is very slow without instructions for it; that is the likely cause, and was not confirmed.
 
 The table is counted by `twinfer model inspect --server-cores 14 --instruction-set avx512`, without dealers, at 30 ms and 1 Gbit/s. A flight takes 15 ms, and
