@@ -211,7 +211,7 @@ TEST_F(SpoolRecoveryTest, OpenSpoolOrAnotherKeyIsRefusedAndLeavesTheFile) {
   SpoolOptions options = options_;
   options.key_file = directory_ / "other.key";
   ASSERT_TRUE(SpoolKey::create_file(options.key_file).is_ok());
-  EXPECT_THAT(recover_spool(options).get_error().message, HasSubstr("no row of format 5 is intact"));
+  EXPECT_THAT(recover_spool(options).get_error().message, HasSubstr("no row of format 6 is intact"));
   reopen_spool();
   EXPECT_TRUE(spool_->read_request(record.id).is_ok());
 }

@@ -96,7 +96,7 @@ void SpoolDatabase::prepare_tables(const Status& creation_permission) {
   if (is_new) {
     state_status_ = connection.has_table("format1_requests") ? Status() : creation_permission;
   } else {  // A spool of another key or of a later format stays as it is.
-    const Result<bool> is_intact = transaction_.read_state(connection.has_table(list_migrations().back().table_name));
+    const Result<bool> is_intact = transaction_.read_state(connection.has_table("counter_changes"));
     state_status_ = is_intact.is_ok() ? Status() : is_intact.get_error();
   }
   if (!state_status_.is_ok()) {

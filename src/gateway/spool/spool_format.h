@@ -10,7 +10,7 @@
 
 namespace twinfer::gateway {
 
-constexpr uint64_t kSpoolFormatVersion = 5;
+constexpr uint64_t kSpoolFormatVersion = 6;
 constexpr uint64_t kOldestEncryptedFormatVersion = 2;
 constexpr size_t kSpoolPageBytes = 4096;
 constexpr const char* kSpoolFileName = "spool.sqlite";
