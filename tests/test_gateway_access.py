@@ -15,6 +15,7 @@ from harness.metrics import select_samples
 TOKEN = "0123456789abcdef-token"
 QUERY_KEYS = "query.address = 'pacs.invalid:104'\nquery.ae_title = 'PACS'"
 TLS_KEYS = "certificate = 'server.crt'\nprivate_key = 'server.key'\n"
+CLIENT_TLS_KEYS = TLS_KEYS + "client_ca_certificate = 'client.crt'\n"
 
 
 @pytest.fixture(scope="module")
@@ -141,8 +142,12 @@ def check_with_dicom_keys(run_twinfer, directory, keys):
         ("127.0.0.1", "localhost", QUERY_KEYS, "dicom.query.address = pacs.invalid:104 carries patient data in"),
         ("127.0.0.1", None, QUERY_KEYS, "needs dicom.reports"),
         ("127.0.0.1", None, "", "reaches no PACS"),
-        ("0.0.0.0", "pacs.invalid", "allow_cleartext = true", None),
-        ("0.0.0.0", "pacs.invalid", TLS_KEYS + "reports.ca_certificate = 'client.crt'", None),
+        ("0.0.0.0", "pacs.invalid", "allow_cleartext = true", "any host that knows an AE title"),
+        ("0.0.0.0", "localhost", TLS_KEYS, "any host that knows an AE title"),
+        ("0.0.0.0", "localhost", TLS_KEYS + "sender_addresses = ['pacs.invalid']", "expected an IP address"),
+        ("0.0.0.0", "localhost", TLS_KEYS + "sender_addresses = []", "expected at least one IP address"),
+        ("0.0.0.0", "pacs.invalid", "allow_cleartext = true\nsender_addresses = ['10.0.0.7']", None),
+        ("0.0.0.0", "pacs.invalid", CLIENT_TLS_KEYS + "reports.ca_certificate = 'client.crt'", None),
         ("127.0.0.1", None, "allow_no_reports = true", None),
     ],
 )

@@ -87,10 +87,10 @@ def record_load(binary, start_cluster, directory, database_url=None):
     flags = ["--thresholds=none,0.5,0.5", "--heat-maps"]
     inputs = prepare_inputs(binary, REPOSITORY / "models/chest_small.onnx", scans, directory / "models", *flags)
     pacs_port = reserve_port()
-    (token_file := directory / "token").write_text("0123456789abcdef0123\n")
+    (token_file := directory / "token").write_text("ris 0123456789abcdef0123\n")
     settings = [f"dicom.reports.address=127.0.0.1:{pacs_port}", "dicom.reports.ae_title=PACS"]
     settings += [f"http.token_file={token_file}", *([f"database_url={database_url}"] if database_url else [])]
-    settings += ['http.administrators=["token-1"]']
+    settings += ['http.administrators=["ris"]']
     gateway_count = 2 if database_url else 1
     with (
         start_cluster(

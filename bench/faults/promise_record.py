@@ -168,7 +168,7 @@ def record_load(options: argparse.Namespace) -> None:
         raise SystemExit(f"{options.record} has no activation; run `publish` first")
     options.pinned_version = activations[0]["version"]
     options.tls_context = ssl.create_default_context(cafile=options.ca_certificate)
-    options.token = options.token_file and options.token_file.read_text().strip()
+    options.token = options.token_file and options.token_file.read_text().split()[-1]
     options.deadline_time_s = time.time() + options.duration_s + options.timeout_s
     options.gateway_indices = list(range(len(options.gateway)))
     with run_pacs(options) as request_ids:

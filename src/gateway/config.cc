@@ -20,7 +20,8 @@ constexpr size_t kMaxDefaultDecoderCount = 8;
 constexpr size_t kReservedDecoderCount = 2;  // About what the quota keeps from a lone live sender.
 
 // Each line is "NAME TOKEN" or "TOKEN".
-Result<std::vector<ClientToken>> read_tokens(const std::filesystem::path& path) {
+Result<std::vector<ClientToken>> read_tokens(const std::filesystem::path& path,
+                                             const std::vector<std::string>& administrators) {
   TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxTokenFileBytes));
   const auto is_token_character = [](char character) { return absl::ascii_isgraph(character) && character != '%'; };
   const std::regex name_pattern("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
@@ -39,6 +40,14 @@ Result<std::vector<ClientToken>> read_tokens(const std::filesystem::path& path) 
     if (has_name && std::ranges::count(tokens, token.secret, &ClientToken::secret) > 0) {
       return make_error(ErrorCode::kInvalidArgument, "entry {} of {} repeats a token, expected one name for each",
                         tokens.size() + 1, path.string());
+    }
+    // The deletion of a line would pass that name to the next client.
+    if (!has_name && std::ranges::count(administrators, token.client_name) > 0) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "http.administrators has '{}', which is only the position of entry {} in {}: write the client's "
+          "name before that token, and list that name",
+          token.client_name, tokens.size() + 1, path.string());
     }
     tokens.push_back(token);
   }
@@ -101,14 +110,15 @@ void read_http_keys(config::TableReader table, GatewayConfig& gateway) {
   if (table.has_key("client_ca_certificate")) {
     http.client_ca_certificate = table.read_path("client_ca_certificate");
   }
+  if (table.has_key("administrators")) {
+    http.administrators = table.read_strings("administrators");
+  }
   if (table.has_key("token_file")) {
-    http.tokens = table.get_value_or_report("token_file", read_tokens(table.read_path("token_file")));
+    http.tokens =
+        table.get_value_or_report("token_file", read_tokens(table.read_path("token_file"), http.administrators));
   }
   if (http.tls_credentials && http.tokens.empty() && http.client_ca_certificate.empty()) {
     table.report_error("certificate", "TLS needs authentication: set http.token_file or http.client_ca_certificate");
-  }
-  if (table.has_key("administrators")) {
-    http.administrators = table.read_strings("administrators");
   }
   table.read_mebibytes("max_body_mib", http.max_body_bytes);
   table.read_mebibytes("max_buffered_mib", http.max_buffered_bytes);

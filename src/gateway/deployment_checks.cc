@@ -19,6 +19,13 @@ Status check_dicom_keys(const DicomConfig& dicom) {
   if (dicom.listen_address) {
     TWINFER_RETURN_IF_ERROR(check_cleartext("dicom.listen_address", *dicom.listen_address, dicom.tls,
                                             "dicom.certificate and dicom.private_key"));
+    if (!is_loopback_host(dicom.listen_address->host) && dicom.tls.peer_ca_certificate.empty() &&
+        dicom.sender_addresses.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "dicom.listen_address = {} lets any host that knows an AE title correct or withdraw reports: "
+                        "set dicom.client_ca_certificate, or list the senders in dicom.sender_addresses",
+                        dicom.listen_address->to_string());
+    }
   }
   for (const Peer* peer : dicom.list_peers()) {
     TWINFER_RETURN_IF_ERROR(

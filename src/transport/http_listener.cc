@@ -44,6 +44,10 @@ HttpResponse make_protocol_error(const std::string& cause) {
   return {400, "application/json", fmt::format("{{\"error\":\"invalid or incomplete HTTP request: {}\"}}\n", cause)};
 }
 
+HttpResponse make_expiry_response() {
+  return {403, "application/json", "{\"error\":\"the client certificate or its CA has expired\"}\n"};
+}
+
 // A Beast body that passes its data to an exchange without storing it. The names are those of Beast's Body concept.
 struct ForwardedBody {
   struct value_type {
@@ -113,6 +117,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       co_await tls_stream.async_handshake(net::ssl::stream_base::server, use_awaitable);
       const identity::Certificate certificate(SSL_get1_peer_certificate(session), X509_free);
       certificate_name_ = certificate != nullptr ? identity::get_subject(certificate).name : "";
+      tls_session_ = session;
       co_await serve_requests(tls_stream);
       beast::error_code ignored;
       co_await tls_stream.async_shutdown(net::redirect_error(use_awaitable, ignored));
@@ -191,6 +196,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
       HttpResponse framing_refusal = refuse_framing(error);
       co_return body.refusal ? *std::move(body.refusal) : std::move(framing_refusal);
     }
+    if (tls_session_ != nullptr && has_peer_chain_expired(tls_session_)) {
+      is_closing_ = true;
+      co_return make_expiry_response();
+    }
     co_return co_await wait_for_response(*exchange);
   }
 
@@ -263,6 +272,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   net::steady_timer timer_;
   const std::string peer_address_;
   std::string certificate_name_;
+  const SSL* tls_session_ = nullptr;  // Valid during serve_requests(). Null without TLS.
   Buffer storage_{kReadBufferBytes};  // Wiped at destruction, since it holds parts of scans.
   beast::flat_static_buffer_base buffer_{storage_.data(), storage_.size()};
   std::atomic<TimePoint> idle_start_time_ = get_time();

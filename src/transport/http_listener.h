@@ -40,6 +40,8 @@ struct HttpListenerOptions {
 
 // A resumed session verifies no certificate, and so would outlast an expired one.
 void disable_session_resumption(SSL_CTX* context);
+// Whether a certificate of the chain that the handshake of `session` has verified has expired since.
+bool has_peer_chain_expired(const SSL* session);
 
 // Null without TLS credentials.
 Result<std::shared_ptr<SSL_CTX>> load_https_context(const std::optional<identity::CredentialFiles>& credentials,

@@ -11,6 +11,16 @@ void disable_session_resumption(SSL_CTX* context) {
   SSL_CTX_set_num_tickets(context, 0);
 }
 
+bool has_peer_chain_expired(const SSL* session) {
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(session);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    if (X509_cmp_current_time(X509_get0_notAfter(sk_X509_value(chain, index))) <= 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<std::shared_ptr<SSL_CTX>> load_https_context(const std::optional<identity::CredentialFiles>& credentials,
                                                     const std::filesystem::path& client_ca_certificate) {
   if (!credentials) {

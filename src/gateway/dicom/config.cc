@@ -46,6 +46,19 @@ std::vector<std::string> read_model_names(config::TableReader& table, const std:
   return names;
 }
 
+void read_sender_addresses(config::TableReader& table, DicomConfig& dicom) {
+  if (!table.has_key("sender_addresses")) {
+    return;
+  }
+  for (const std::string& text : table.read_strings("sender_addresses")) {
+    dicom.sender_addresses.push_back(
+        table.get_value_or_report("sender_addresses", transport::IpNetwork::parse_text(text)));
+  }
+  if (dicom.sender_addresses.empty()) {
+    table.report_error("sender_addresses", "expected at least one IP address or network");
+  }
+}
+
 void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
   dicom.listen_address = table.read_address("listen_address");
   dicom.calling_ae_titles = read_ae_titles(table, "calling_ae_titles");
@@ -64,6 +77,7 @@ void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
   if (dicom.calling_ae_titles.empty()) {
     table.report_error("calling_ae_titles", "expected the AE title of at least one sender");
   }
+  read_sender_addresses(table, dicom);
   table.read_integer("max_association_count", dicom.max_association_count, 1, 512);
   table.read_mebibytes("max_buffered_mib", dicom.max_buffered_bytes);
   dicom.tls = read_tls_files(table, "client_ca_certificate");

@@ -3,6 +3,7 @@
 
 #include "gateway/dicom/destination_config.h"
 #include "imaging/eligibility.h"
+#include "transport/ip_network.h"
 
 namespace twinfer::config {
 class TableReader;
@@ -15,6 +16,7 @@ struct DicomConfig {
   std::string ae_title = "TWINFER";
   std::optional<config::Address> listen_address;
   std::set<std::string> calling_ae_titles;
+  std::vector<transport::IpNetwork> sender_addresses;  // Empty: any.
   std::set<std::string> urgent_ae_titles;
   std::set<std::string> backfill_ae_titles;
   size_t max_association_count = 64;

@@ -32,6 +32,18 @@ Status DicomListener::start_listening(const config::Address& address) {
 }
 
 void DicomListener::start_association(int socket, const std::string& peer_address) {
+  const auto contains_peer = [&](const transport::IpNetwork& network) {
+    return network.contains_address(peer_address);
+  };
+  if (const auto& networks = context_.config.sender_addresses;
+      !networks.empty() && std::ranges::none_of(networks, contains_peer)) {
+    spdlog::warn("rejected a DICOM connection from {}: it is not in dicom.sender_addresses", peer_address);
+    context_.intake.get_access_log().record_event({"dicom", "", peer_address},
+                                                  {.action = "connect", .outcome = "denied"});
+    context_.associations.count_outcome("rejected");
+    close(socket);
+    return;
+  }
   connections_.remove_if([](const Connection& connection) {
     return connection.thread.wait_for(Duration::zero()) == std::future_status::ready;
   });

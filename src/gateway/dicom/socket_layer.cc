@@ -24,7 +24,7 @@ void enable_tcp_option(int socket, int option) {
   setsockopt(socket, IPPROTO_TCP, option, &is_enabled, sizeof(is_enabled));
 }
 
-// Adds the cause of a refused certificate to the handshake's error.
+// Adds the cause of a refused certificate to the handshake's error, and reads nothing from an expired sender.
 class DiagnosingTlsConnection : public DcmTLSConnection {
  public:
   DiagnosingTlsConnection(DcmNativeSocketType socket, SSL* session)
@@ -32,6 +32,15 @@ class DiagnosingTlsConnection : public DcmTLSConnection {
 
   OFCondition serverSideHandshake() override { return add_verification_error(DcmTLSConnection::serverSideHandshake()); }
   OFCondition clientSideHandshake() override { return add_verification_error(DcmTLSConnection::clientSideHandshake()); }
+
+  ssize_t read(void* buffer, size_t byte_count) override {
+    const ssize_t result = DcmTLSConnection::read(buffer, byte_count);
+    if (SSL_is_server(session_) == 1 && transport::has_peer_chain_expired(session_)) {
+      errno = EKEYEXPIRED;
+      return -1;
+    }
+    return result;
+  }
 
  private:
   OFCondition add_verification_error(const OFCondition& condition) const {
