@@ -4,6 +4,7 @@ import io
 import json
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import highdicom
 import numpy as np
@@ -14,6 +15,7 @@ from gateway_client import Gateway
 from harness.dicom_files import create_image_dataset, encode_dataset, write_dataset
 from mock_pacs import start_reporting_gateway
 from PIL import Image
+from spool_operations import restart_with_library
 from spot_model import draw_spots
 
 SIZE = 224
@@ -92,6 +94,46 @@ def test_thread_that_submits_scans_computes_no_mask(twinfer_binary, start_cluste
         stderr = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     main_count, other_count = map(int, re.search(r"(\d+) on the main thread, (\d+) on others", stderr).groups())
     assert main_count < 224 * 224 <= other_count
+
+
+@pytest.mark.parametrize("interface", ["infer", "poll", "tensor"])
+def test_no_scan_waits_for_the_response_with_another_scans_mask(
+    start_cluster, write_model, tmp_path, monkeypatch, interface
+):
+    """An out-of-range result has no sigmoids, so a delay of other senders' scans would show a server that bit."""
+    Image.fromarray(draw_scan()).save(scan := tmp_path / "scan.png")
+    monkeypatch.setenv("EXP_STALL_FILE", str(stall_file := tmp_path / "stall"))
+
+    def fetch_masks():
+        if interface == "tensor":
+            (metadata,) = gateway.send_request("/v2/models/segmentation").json["inputs"]
+            low, high = (metadata["parameters"][key] for key in ["black_value", "white_value"])
+            values = (low + (high - low) * (draw_scan() / 255)).ravel().tolist()
+            body = json.dumps({"inputs": [metadata | {"parameters": {}, "data": values}]})
+            return gateway.send_request("/v2/models/segmentation/infer", body).body
+        if interface == "infer":
+            return gateway.send_request("/v1/models/segmentation/infer", scan.read_bytes()).body
+        request_id = gateway.submit_scan(scan, model="segmentation").json["request_id"]
+        return json.dumps(gateway.wait_for_result(request_id)).encode()
+
+    def count_attempts():
+        return cluster.get_metric("pair0-party0", "twinfer_accepted_attempts_total")
+
+    settings = ["canary_fraction=0", "http.synchronous_timeout_s=120"]
+    with start_cluster(gateways=1, dealers=2, gateway_set=settings) as cluster, ThreadPoolExecutor() as executor:
+        cluster.publish_model(write_model("masks", SEED))
+        restart_with_library(gateway := Gateway(cluster), "exp_counter_shim")
+        wait_until(lambda: gateway.send_request("/v2/models/segmentation/ready").status == 200, 120)
+        stall_file.touch()
+        try:
+            response = executor.submit(fetch_masks)
+            wait_until(lambda: "exp() has stalled" in gateway.config_file.with_name("log").read_text(), 120)
+            attempt_count = count_attempts()
+            executor.submit(gateway.submit_scan, scan, model="segmentation")
+            wait_until(lambda: count_attempts() > attempt_count, 60)
+        finally:
+            stall_file.unlink()
+        assert b'"masks"' in response.result()
 
 
 def test_pacs_gets_the_areas_and_the_tinted_masks(run_twinfer, start_cluster, write_model, tmp_path):

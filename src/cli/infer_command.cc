@@ -102,10 +102,10 @@ class InferRun {
     std::optional<Error> outage;  // If no pair was ready for it.
   };
 
-  // Describing a success takes a time that depends on its values, so only `printer_` does that.
+  // Describing or copying a success takes a time that depends on its values, so only `printer_` does that.
   struct ScanResult {
     nlohmann::ordered_json fields = nlohmann::ordered_json::object();  // With `success`, only those of its overlay.
-    std::optional<client::Response> success;
+    std::shared_ptr<const client::Response> success;
     Duration latency{};
   };
 
@@ -180,7 +180,7 @@ class InferRun {
          .deadline = deadline,
          .priority = kPriorities.at(options_.priority)},
         [this, index, scan, checksum, start_time = loop_.get_time() - age, earlier_success_count = success_count_,
-         earlier_pause_count = count_pauses()](const client::Response& response) {
+         earlier_pause_count = count_pauses()](client::Response response) {
           --submitted_count_;
           // A pause uses up the deadline, and looks like the servers' silence.
           if (!response.result.is_ok() && count_pauses() > earlier_pause_count) {
@@ -189,9 +189,7 @@ class InferRun {
           }
           success_count_ += response.result.is_ok() ? 1 : 0;
           ScanResult result{.latency = loop_.get_time() - start_time};
-          if (response.result.is_ok()) {
-            result.success = response;
-          } else {
+          if (!response.result.is_ok()) {
             result.fields = describe_response(scan, version_->manifest, response, result.latency);
           }
           if (response.status == client::RequestStatus::kRefused) {
@@ -205,17 +203,14 @@ class InferRun {
           if (response.attempt_count == 0) {
             outage_ = response.result.get_error();
           }
-          if (options_.overlay_directory.empty() || !response.result.is_ok()) {
-            finish_scan(index, std::move(result));
-            return;
+          if (response.result.is_ok()) {
+            result.success = std::make_shared<const client::Response>(std::move(response));
           }
-          draw_overlay(index, std::move(result),
-                       {.id = response.request_id,
-                        .version = version_,
-                        .input_checksum = checksum,
-                        .state = gateway::RequestState::kSucceeded,
-                        .logits_fixed_point = response.result->logits_fixed_point,
-                        .is_out_of_range = response.result->is_out_of_range});
+          if (options_.overlay_directory.empty() || result.success == nullptr) {
+            finish_scan(index, std::move(result));
+          } else {
+            draw_overlay(index, std::move(result), checksum);
+          }
         });
   }
 
@@ -236,12 +231,19 @@ class InferRun {
 
   // The result keeps its scores if the overlay fails. Drawing takes longer with each positive finding, and the servers
   // see when a scan starts, so no scan waits for an overlay or shares its workers.
-  void draw_overlay(size_t index, ScanResult result, gateway::RequestRecord record) {
+  void draw_overlay(size_t index, ScanResult result, const std::string& checksum) {
     ++pending_overlay_count_;
     start_scans();
+    const std::shared_ptr<const client::Response> response = result.success;
     run_in_background(
         overlay_workers_, index, loop_,
-        [this, index, record = std::move(record)]() -> Status {
+        [this, index, checksum, response]() -> Status {
+          const gateway::RequestRecord record = {.id = response->request_id,
+                                                 .version = version_,
+                                                 .input_checksum = checksum,
+                                                 .state = gateway::RequestState::kSucceeded,
+                                                 .logits_fixed_point = response->result->logits_fixed_point,
+                                                 .is_out_of_range = response->result->is_out_of_range};
           TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scans_[index], imaging::kMaxFileByteCount));
           TWINFER_ASSIGN_OR_RETURN(const std::string picture,
                                    gateway::render_result_on_file(record, overlay_decoder_processes_, contents));

@@ -21,13 +21,20 @@ void HttpResponder::send_response(HttpResponse response) {
 void HttpResponder::schedule_task(Duration delay, Task task) {
   Task replaced_task;
   const std::scoped_lock lock(mutex_);
-  if (!has_responded_) {
+  if (!has_responded_ && !are_tasks_cancelled_) {
     replaced_task = std::exchange(task_, std::move(task));
     task_time_ = std::chrono::steady_clock::now() + delay;
     if (on_change_) {
       on_change_();
     }
   }
+}
+
+void HttpResponder::cancel_tasks() {
+  Task replaced_task;
+  const std::scoped_lock lock(mutex_);
+  are_tasks_cancelled_ = true;
+  replaced_task = std::exchange(task_, nullptr);
 }
 
 bool HttpResponder::has_client_closed() {

@@ -17,6 +17,8 @@ class HttpResponder {
   // Runs `task` on an I/O thread after `delay`, unless a response was sent before. It runs early if the client closes
   // its side of the connection or the listener stops. Replaces a task that has not started. `task` must not block.
   void schedule_task(Duration delay, Task task);
+  // Discards the task that has not started, and all later ones. The caller must then send a response.
+  void cancel_tasks();
   // Whether the client has closed its side of the connection, or the connection has ended.
   bool has_client_closed();
 
@@ -36,6 +38,7 @@ class HttpResponder {
   int socket_ = -1;
   std::function<void()> on_change_;
   bool has_responded_ = false;
+  bool are_tasks_cancelled_ = false;
   std::optional<HttpResponse> response_;
   Task task_;
   TimePoint task_time_ = TimePoint::max();

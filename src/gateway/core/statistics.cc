@@ -39,8 +39,9 @@ void add_count_list(const CountList& addition, CountList& sum) {
 // Every list has the same size for each result, also for one that is out of range.
 void add_label_counts(const RequestRecord& record, wire::StatisticsGroup& group) {
   const model::Manifest& manifest = record.version->manifest;
-  std::vector<int64_t> logits = record.logits_fixed_point;
-  logits.resize(manifest.labels.size());
+  std::vector<int64_t> logits(manifest.labels.size());
+  std::copy_n(record.logits_fixed_point.begin(), std::min(logits.size(), record.logits_fixed_point.size()),
+              logits.begin());
   const model::Prediction prediction = model::compute_prediction(manifest, logits);
   const std::vector<bool> has_probabilities = model::list_probability_flags(manifest);
   for (size_t index = 0; index < std::min(manifest.labels.size(), kMaxCountedLabelCount); ++index) {

@@ -111,8 +111,10 @@ void Dispatcher::request_exchange() {
   is_exchanging_ = true;
   const ptrdiff_t outcome_count = std::min(std::ssize(unsaved_leases_), kMaxOutcomeCountPerExchange);
   is_exchange_due_ = outcome_count < std::ssize(unsaved_leases_);
+  // The outcomes are moved, since the time of a copy would show the servers which ones are out of range.
+  const auto first_lease = std::make_move_iterator(unsaved_leases_.begin());
   WorkReport report = {
-      .ended_leases = {unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count},
+      .ended_leases = {first_lease, first_lease + outcome_count},
       .is_draining = is_draining_,
       .defers_takeover = spool_->is_shared() && loop_.get_time() - kTakeoverDelay < spool_recovery_time_,
       .skipped_ids = recently_released_ids_};
@@ -132,24 +134,26 @@ void Dispatcher::request_exchange() {
   for (const auto& [version_id, failure] : failures_) {
     report.failure_causes[version_id] = failure.cause;
   }
+  const auto shared_report = std::make_shared<WorkReport>(std::move(report));
   run_in_background(
-      disk_executor_, 0, loop_, [spool = spool_, report = std::move(report)] { return spool->exchange_work(report); },
-      lifetime_.bind_callback(
-          [this, outcome_count, acceptances = uncounted_acceptances_](const Result<WorkAssignment>& assignment) {
-            is_exchanging_ = false;
-            if (!assignment.is_ok()) {  // The next poll retries.
-              is_exchange_due_ = false;
-              spool_recovery_time_ = TimePoint::max();
-              return;
-            }
-            spool_recovery_time_ = std::min(spool_recovery_time_, loop_.get_time());
-            unsaved_leases_.erase(unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count);
-            std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
-            handle_assignment(*assignment);
-          }));
+      disk_executor_, 0, loop_, [spool = spool_, shared_report] { return spool->exchange_work(*shared_report); },
+      lifetime_.bind_callback([this, outcome_count, shared_report,
+                               acceptances = uncounted_acceptances_](Result<WorkAssignment> assignment) {
+        is_exchanging_ = false;
+        if (!assignment.is_ok()) {  // The next poll retries.
+          std::ranges::move(shared_report->ended_leases, unsaved_leases_.begin());
+          is_exchange_due_ = false;
+          spool_recovery_time_ = TimePoint::max();
+          return;
+        }
+        spool_recovery_time_ = std::min(spool_recovery_time_, loop_.get_time());
+        unsaved_leases_.erase(unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count);
+        std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
+        handle_assignment(*assignment);
+      }));
 }
 
-void Dispatcher::handle_assignment(const WorkAssignment& assignment) {
+void Dispatcher::handle_assignment(WorkAssignment& assignment) {
   pending_counts_ = assignment.pending_counts;
   client_.set_pending_versions(assignment.pending_versions);
   if (!std::exchange(has_assignment_, true)) {
@@ -197,13 +201,14 @@ void Dispatcher::submit_request(const LeasedRequest& request) {
        .id = request.record.id,
        .final_deadline = request.remaining_time},
       lifetime_.bind_callback([this, lease = request.lease, queue = request.queue, age = request.age,
-                               acceptance_time = loop_.get_time() - request.age](const client::Response& response) {
-        handle_response(lease, queue, response, create_history(response, acceptance_time, age));
+                               acceptance_time = loop_.get_time() - request.age](client::Response response) {
+        wire::EvaluationHistory history = create_history(response, acceptance_time, age);
+        handle_response(lease, queue, std::move(response), std::move(history));
       }));
 }
 
 // A pair that does not know the version may be stale, so its answer is not final.
-void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response,
+void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, client::Response response,
                                  wire::EvaluationHistory history) {
   if (const auto running = running_requests_.extract(response.request_id);
       !response.result.is_ok() && running && running.mapped().is_withdrawn) {
@@ -213,7 +218,7 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, cons
   if (response.result.is_ok()) {
     failures_.erase(queue.version_id);
     slots_.set_failing(queue.version_id, false);
-    end_lease(queue, {lease, response.result->logits_fixed_point, std::move(history)});
+    end_lease(queue, {lease, std::move(response.result->logits_fixed_point), std::move(history)});
     return;
   }
   const Error& error = response.result.get_error();

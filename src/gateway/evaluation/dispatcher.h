@@ -15,7 +15,8 @@ class Dispatcher {
   static constexpr size_t kMaxPairCount = 16;
 
   // Called after each successful exchange with the spool.
-  using AssignmentCallback = std::function<void(const WorkAssignment&)>;
+  // It may move the records.
+  using AssignmentCallback = std::function<void(WorkAssignment&)>;
 
   // Returns the requests whose end at any gateway an assignment must report.
   using WatchedIdsCallback = std::function<std::vector<RequestId>()>;
@@ -54,9 +55,9 @@ class Dispatcher {
   void skip_request_briefly(const std::string& id);
   void end_lease(const QueueKey& queue, EndedLease ended);
   void request_exchange();
-  void handle_assignment(const WorkAssignment& assignment);
+  void handle_assignment(WorkAssignment& assignment);
   void submit_request(const LeasedRequest& request);
-  void handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response,
+  void handle_response(const Lease& lease, const QueueKey& queue, client::Response response,
                        wire::EvaluationHistory history);
 
   EventLoop& loop_;

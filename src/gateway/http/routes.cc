@@ -83,18 +83,28 @@ HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& reques
     return create_response(record);
   }
   // The request is accepted, so the client gets `record` after the timeout even if the spool cannot be read.
-  const auto send_outcome = [&access_log, caller = request.caller, responder = request.responder,
-                             create_response](const Result<RequestRecord>& current) {
-    if (current.is_ok() && current->state != RequestState::kPending) {
-      record_read(access_log, caller, *current);
-      responder->send_response(create_response(*current));
-    } else if (!current.is_ok() && current.get_error().code == ErrorCode::kNotFound) {
-      responder->send_response(make_error_response(current.get_error()));
+  // The time to format an outcome depends on its values, so the event loop, which submits scans, only passes it on.
+  const auto send_outcome = [&access_log, caller = request.caller, claimant = request.claimant,
+                             responder = request.responder, run_on_thread = request.run_on_thread,
+                             create_response](const RequestService::SharedOutcome& outcome) {
+    const Result<RequestRecord>& current = *outcome;
+    if (current.is_ok() ? current->state == RequestState::kPending : current.get_error().code != ErrorCode::kNotFound) {
+      return;
     }
+    responder->cancel_tasks();
+    run_on_thread(claimant, [&access_log, caller, responder, create_response, outcome] {
+      responder->send_response(catch_handler_exception([&] {
+        if (!outcome->is_ok()) {
+          return make_error_response(outcome->get_error());
+        }
+        record_read(access_log, caller, **outcome);
+        return create_response(**outcome);
+      }));
+    });
   };
   request.wait_timeout = timeout;
   request.subscription = context.service.watch_request(record.id, send_outcome);
-  send_outcome(context.service.read_request(record.id));
+  send_outcome(std::make_shared<const Result<RequestRecord>>(context.service.read_request(record.id)));
   return create_response(record);
 }
 

@@ -62,6 +62,15 @@ std::string HttpRequest::get_external_path(std::string_view absolute_path) const
   return prefix.append(absolute_path);
 }
 
+HttpResponse catch_handler_exception(const std::function<HttpResponse()>& create_response) {
+  try {
+    return create_response();
+  } catch (const std::exception&) {
+    spdlog::error("an HTTP handler threw an exception");  // Its text could quote the request.
+    return make_error_response(500, "internal error");
+  }
+}
+
 Result<Priority> parse_priority(std::string_view text) {
   for (const Priority priority : kPriorities) {
     if (text == get_name(priority)) {
@@ -107,6 +116,9 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
 
   void handle_request(std::shared_ptr<transport::HttpResponder> responder) override {
     request_.responder = std::move(responder);
+    request_.run_on_thread = [&server = server_](const Claimant& claimant, Task task) {
+      server.run_on_thread(scope_claimant(claimant, "/GET"), std::move(task));
+    };
     if (!std::exchange(decoder_, nullptr)->is_complete()) {
       request_.responder->send_response(make_encoding_response());
     } else if (route_->is_immediate) {
@@ -118,11 +130,7 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
 
  private:
   void schedule_handler() {
-    server_.thread_quota_.reserve_when_available(
-        get_scoped_claimant(), [self = shared_from_this()](ResourceQuota::Reservation thread) mutable {
-          WorkerPool& threads = self->server_.threads_;
-          threads.submit(0, [self = std::move(self), thread = std::move(thread)] { self->run_handler(); });
-        });
+    server_.run_on_thread(get_scoped_claimant(), [self = shared_from_this()] { self->run_handler(); });
   }
 
   HttpResponse make_size_response() const {
@@ -207,12 +215,7 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
     if (const Status status = select_form_file(request_); !status.is_ok()) {
       return make_error_response(status.get_error());
     }
-    try {
-      return route_->handler(request_);
-    } catch (const std::exception&) {
-      spdlog::error("an HTTP handler threw an exception");  // Its text could quote the request.
-      return make_error_response(500, "internal error");
-    }
+    return catch_handler_exception([this] { return route_->handler(request_); });
   }
 
   void run_handler() {
@@ -252,6 +255,13 @@ HttpServer::HttpServer(HttpOptions options, ResponseObserver on_response, const 
       threads_(options_.thread_count) {}
 
 HttpServer::~HttpServer() = default;
+
+void HttpServer::run_on_thread(const Claimant& claimant, Task task) {
+  thread_quota_.reserve_when_available(
+      claimant, [this, task = std::move(task)](ResourceQuota::Reservation thread) mutable {
+        threads_.submit(0, [task = std::move(task), thread = std::move(thread)]() mutable { task(); });
+      });
+}
 
 void HttpServer::add_route(Method method, const std::string& pattern, Handler handler) {
   routes_.push_back({method, std::regex(pattern), std::move(handler)});

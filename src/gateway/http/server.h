@@ -43,12 +43,17 @@ struct HttpRequest : transport::HttpRequestHead {
   bool repeats_after_wait = false;
   bool has_waited = false;
 
+  // Runs a task on a handler's thread. Does not block, and a copy may outlive the request.
+  std::function<void(const Claimant&, Task)> run_on_thread;
+
   // Counts the request under another priority and model. kUnavailable if their share of the connections is in use.
   Status transfer_reservation(Priority priority, const std::string& model_name);
   // The address by which the client reaches `absolute_path`, after a proxy's X-Forwarded-Prefix.
   std::string get_external_path(std::string_view absolute_path) const;
 };
 
+// The status 500 if `create_response` throws.
+HttpResponse catch_handler_exception(const std::function<HttpResponse()>& create_response);
 // kInvalidArgument unless `text` is the name of a priority.
 Result<Priority> parse_priority(std::string_view text);
 
@@ -79,6 +84,8 @@ class HttpServer {
     bool is_immediate = false;
   };
   class Exchange;
+
+  void run_on_thread(const Claimant& claimant, Task task);
 
   const HttpOptions options_;
   AccessPolicy access_policy_;

@@ -111,7 +111,7 @@ RequestService::RequestService(const ServiceOptions& options, EventLoop& loop, E
       access_log_(options.access_log_file, options.is_access_log_in_data_directory),
       dispatcher_(
           loop, disk_executor, get_system_random(), client, spool_,
-          [this](const WorkAssignment& assignment) { handle_assignment(assignment); },
+          [this](WorkAssignment& assignment) { handle_assignment(assignment); },
           [this] { return list_watched_ids(); }) {
   poll_receipt_clock();
 }
@@ -354,22 +354,24 @@ std::vector<RequestId> RequestService::list_watched_ids() const {
   return ids;
 }
 
-void RequestService::handle_assignment(const WorkAssignment& assignment) {
-  const auto notify_watchers = [&](RequestId id, const Result<RequestRecord>& record) {
+void RequestService::handle_assignment(WorkAssignment& assignment) {
+  const auto notify_watchers = [&](RequestId id, Result<RequestRecord> record) {
+    const auto outcome = std::make_shared<const Result<RequestRecord>>(std::move(record));
     const std::lock_guard lock(watches_->mutex);
     for (auto [position, end] = watches_->callbacks.equal_range(id); position != end; ++position) {
       if (position->second) {
-        std::exchange(position->second, nullptr)(record);
+        std::exchange(position->second, nullptr)(outcome);
       }
     }
   };
-  for (const RequestRecord& record : assignment.stored_records) {
+  for (RequestRecord& record : assignment.stored_records) {
     telemetry_.record_outcome(record);
     spool_->get_statistics().count_outcome(record);
-    notify_watchers(record.id, record);
+    const RequestId id = record.id;
+    notify_watchers(id, std::move(record));
   }
-  for (const auto& [id, record] : assignment.ended_requests) {
-    notify_watchers(id, record);
+  for (auto& [id, record] : assignment.ended_requests) {
+    notify_watchers(id, std::move(record));
   }
 }
 

@@ -51,7 +51,9 @@ struct Submission {
 // method is thread-safe and may block, so it must not be called on that thread.
 class RequestService {
  public:
-  using EndCallback = std::function<void(const Result<RequestRecord>&)>;
+  // Shared, since the time of a copy would show the servers whether the result is out of range.
+  using SharedOutcome = std::shared_ptr<const Result<RequestRecord>>;
+  using EndCallback = std::function<void(const SharedOutcome&)>;
 
   RequestService(const ServiceOptions& options, EventLoop& loop, Executor& disk_executor, client::Client& client,
                  imaging::DecoderPool& decoders, std::shared_ptr<Spool> spool, Telemetry& telemetry);
@@ -123,7 +125,7 @@ class RequestService {
                                    const InputDecoder& decode_input);
   void record_submission(const Submission& submission, const Result<Acceptance>& acceptance, Duration duration);
   std::vector<RequestId> list_watched_ids() const;
-  void handle_assignment(const WorkAssignment& assignment);
+  void handle_assignment(WorkAssignment& assignment);
   void poll_receipt_clock();
 
   const ServiceOptions options_;

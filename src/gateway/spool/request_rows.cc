@@ -198,14 +198,14 @@ void insert_pending_rows(Transaction& transaction, const RequestContents& conten
   adjust_queue(transaction, queue, 1, input.size(), row.event_number);
 }
 
+// An out-of-range result takes the same work, since the dispatcher's next claim waits for it.
 std::vector<int64_t> get_logits(const wire::SpooledRequest& stored) {
-  if (stored.is_out_of_range()) {
-    return {};
-  }
   if (!stored.varint_logits().empty()) {
     return {stored.varint_logits().begin(), stored.varint_logits().end()};
   }
-  return {stored.logits_fixed_point().begin(), stored.logits_fixed_point().end()};
+  std::vector<int64_t> logits(stored.logits_fixed_point().begin(), stored.logits_fixed_point().end());
+  logits.resize(stored.is_out_of_range() ? 0 : logits.size());
+  return logits;
 }
 
 }  // namespace
