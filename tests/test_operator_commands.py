@@ -188,6 +188,15 @@ def test_status_reports_a_paused_node_and_needs_a_monitor(start_cluster, run_twi
         assert [node["reachable"] for node in json.loads(result.stdout)["nodes"]] == [True, True, True, False]
 
 
+def export_edited_ledger(cluster, statement, export):
+    """Replaces `export` by one of party 1's stopped server, after `statement` has changed its ledger."""
+    data_directory = cluster.directory / "nodes/pair0-party1/data"
+    with sqlite3.connect(data_directory / "ledger.sqlite") as database:
+        assert database.execute(statement).rowcount == 1
+    export.unlink()
+    cluster.run_twinfer("ledger", "export", data_directory, "--output", export)
+
+
 def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 3)
     exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
@@ -200,10 +209,9 @@ def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster
     assert "new file" in run_twinfer("ledger", "export", exports[0], "--output", exports[1], check=False).stderr
     assert "not a database" in run_twinfer("audit", model, check=False).stderr
 
-    with sqlite3.connect(exports[1]) as database:
-        database.execute(
-            "UPDATE bundle_uses SET attempt_id = randomblob(16) WHERE id = (SELECT min(id) FROM bundle_uses)"
-        )
+    first_id = "SELECT min(bundle_id) FROM consumed_bundles"
+    statement = f"UPDATE consumed_bundles SET attempt_id = randomblob(16) WHERE bundle_id = ({first_id})"
+    export_edited_ledger(cluster, statement, exports[1])
     assert json.loads(run_twinfer("audit", exports[1], "--json", check=False).stdout)["reused_bundle_count"] == 0
     assert "1 reused bundles" in run_twinfer("audit", *exports, check=False).stderr
 
@@ -262,13 +270,35 @@ def test_the_audit_fails_if_an_export_lacks_one_record_or_one_short_session(star
         )
     assert "but was exported with" in run_twinfer("audit", exports[0], truncated_export, check=False).stderr
 
-    # As if the ledger itself had lost a record.
-    with sqlite3.connect(exports[1]) as database:
-        database.execute("UPDATE row_counts SET row_count = row_count - 1 WHERE table_name = 'bundle_uses'")
-        middle_id = "SELECT id FROM bundle_uses ORDER BY sequence_number LIMIT 1 OFFSET 300"
-        database.execute(f"DELETE FROM bundle_uses WHERE id = ({middle_id})")
+    with sqlite3.connect(truncated_export) as database:
+        database.execute("UPDATE row_counts SET row_count = (SELECT count(*) FROM bundle_uses) WHERE rowid = 1")
+    assert "differ from its digest" in run_twinfer("audit", exports[0], truncated_export, check=False).stderr
+
+    middle_id = "SELECT bundle_id FROM consumed_bundles ORDER BY sequence_number LIMIT 1 OFFSET 300"
+    export_edited_ledger(cluster, f"DELETE FROM consumed_bundles WHERE bundle_id = ({middle_id})", exports[1])
     for flags in ([], ["--max-unmatched-fraction", 1]):
         assert "a source lacks 1 records" in run_twinfer("audit", *exports, *flags, check=False).stderr
+
+
+def test_the_daily_audit_fails_once_for_a_record_that_newer_exports_still_lack(start_cluster, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 10)
+    exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--concurrency", 1)
+
+    def audit_new_exports():
+        for party, path in enumerate(exports):
+            path.unlink(missing_ok=True)
+            run_twinfer("ledger", "export", cluster.directory / f"nodes/pair0-party{party}/data", "--output", path)
+        flags = ["--index", tmp_path / "audit.sqlite", "--max-unmatched-fraction", 0.2, "--json"]
+        result = run_twinfer("audit", *exports, *flags, check=False)
+        return result.returncode, json.loads(result.stdout).get("lost_record_count")
+
+    exports[1].touch()
+    last_id = "SELECT bundle_id FROM consumed_bundles ORDER BY sequence_number DESC LIMIT 1"
+    export_edited_ledger(cluster, f"DELETE FROM consumed_bundles WHERE bundle_id = ({last_id})", exports[1])
+    assert [audit_new_exports() for _ in range(3)] == [(0, None), (1, 1), (0, 1)]
 
 
 def test_status_fails_while_a_pair_lacks_shares_of_which_it_knows_nothing(start_cluster, run_twinfer, tmp_path):

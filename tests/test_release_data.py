@@ -109,6 +109,18 @@ def test_the_audit_reads_and_merges_the_exports_of_the_previous_release(run_twin
         assert (report["consumed_bundle_count"], report["unmatched_record_count"]) == (6, 0)
 
 
+def test_the_audit_continues_the_index_of_release_0_3_0(run_twinfer, tmp_path):
+    """That release converted the exports of `export_format2`, and wrote the index."""
+    directory = shutil.copytree(DATA_DIRECTORY.parent / "export_format3", tmp_path / "old")
+    exports = sorted(directory.glob("*.export"))
+    run_twinfer("ledger", "export", exports[0], "--output", converted := tmp_path / "converted")
+    for sources in ([converted], exports):
+        audit = run_twinfer("audit", "--index", directory / "index.sqlite", *sources, "--json", check=False)
+        report = json.loads(audit.stdout)
+        assert (report["consumed_bundle_count"], report["unmatched_record_count"]) == (6, 0)
+    assert audit.returncode == 0
+
+
 def test_the_audit_fails_for_a_copy_of_an_old_export(run_twinfer, tmp_path):
     copies = [shutil.copy(DATA_DIRECTORY / "operator0.export", tmp_path / name) for name in ("first", "second")]
     converted = [tmp_path / f"{copy.name}.converted" for copy in copies]

@@ -18,15 +18,19 @@ struct AuditOptions {
 };
 
 Status print_report(const ledger::AuditReport& report, size_t source_count, bool prints_json) {
-  print_fields({{"ledger_count", source_count},
-                {"consumed_bundle_count", report.consumed_bundle_count},
-                {"reused_bundle_count", report.reused_bundle_count},
-                {"opened_weight_mask_count", report.opened_weight_mask_count},
-                {"reused_weight_mask_count", report.reused_weight_mask_count},
-                {"refused_reuse_count", report.refused_reuse_count},
-                {"repeated_seed_count", report.repeated_seed_count},
-                {"unmatched_record_count", report.unmatched_record_count}},
-               prints_json);
+  nlohmann::ordered_json fields = {{"ledger_count", source_count},
+                                   {"consumed_bundle_count", report.consumed_bundle_count},
+                                   {"reused_bundle_count", report.reused_bundle_count},
+                                   {"opened_weight_mask_count", report.opened_weight_mask_count},
+                                   {"reused_weight_mask_count", report.reused_weight_mask_count},
+                                   {"refused_reuse_count", report.refused_reuse_count},
+                                   {"repeated_seed_count", report.repeated_seed_count},
+                                   {"unmatched_record_count", report.unmatched_record_count}};
+  if (report.lost_record_count > 0) {
+    fields["lost_record_count"] = report.lost_record_count;
+    fields["lost_session_ids"] = report.lost_session_ids;
+  }
+  print_fields(fields, prints_json);
   if (report.reused_bundle_count + report.reused_weight_mask_count + report.refused_reuse_count +
           report.repeated_seed_count >
       0) {
@@ -87,6 +91,12 @@ Status run_audit(const AuditOptions& options) {
                       "{} exports do not show one party, as those of release 0.1.0, so they may all come from one "
                       "operator. Have each operator merge its own with a current export",
                       report.unattributed_export_count);
+  }
+  if (report.newly_lost_record_count > 0) {
+    return make_error(ErrorCode::kDataLoss,
+                      "a party's newer exports still lack {} records of an earlier audit; an export is omitted, or a "
+                      "disk is lost. Later audits list them as lost, until an export has them",
+                      report.newly_lost_record_count);
   }
   if (report.missing_record_count > 0) {
     return make_error(ErrorCode::kFailedPrecondition,

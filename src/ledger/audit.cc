@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "ledger/audit_index.h"
+#include "ledger/export_digest.h"
 #include "ledger/sqlite_ledger.h"
 #include "ledger/use_tables.h"
 #include "storage/sqlite_format.h"
@@ -19,7 +20,18 @@ constexpr storage::SqliteFormat kExportFormat = {.name = "ledger export",
 struct MergedSources {
   SqliteDatabase database;
   bool is_incremental = false;
+  uint64_t time_us = 0;  // Of the newest source.
+  ExportTimes export_times_us{};
 };
+
+struct SourceSummary {
+  uint64_t format_version = 0;
+  uint64_t time_us = 0;  // Of its export, or the current time for a ledger.
+};
+
+bool is_incremental_export(uint64_t format_version) {
+  return format_version == 4 || format_version == kLedgerExportFormatVersion;
+}
 
 // A session that has lost its last rows would otherwise look like that of an earlier export.
 Status check_row_counts(SqliteDatabase& database) {
@@ -37,8 +49,8 @@ Status check_row_counts(SqliteDatabase& database) {
   return {};
 }
 
-// As the schema `ledger`. Returns the format version.
-Result<uint64_t> attach_source(SqliteDatabase& database, const std::filesystem::path& path, bool is_ledger) {
+// As the schema `ledger`.
+Result<SourceSummary> attach_source(SqliteDatabase& database, const std::filesystem::path& path, bool is_ledger) {
   TWINFER_RETURN_IF_ERROR(database.run_statement("ATTACH ? AS ledger", {std::string_view(path.native())}));
   TWINFER_ASSIGN_OR_RETURN(const uint64_t magic, database.query_integer("PRAGMA ledger.application_id"));
   if (!is_ledger && magic != kExportFormat.magic) {
@@ -46,14 +58,20 @@ Result<uint64_t> attach_source(SqliteDatabase& database, const std::filesystem::
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t version, is_ledger ? read_ledger_version(database, "ledger")
                                                              : read_format_version(database, "ledger", kExportFormat));
-  if (!is_ledger && version >= 3) {
+  if (is_ledger) {
+    const auto now = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now());
+    return SourceSummary{version, uint64_t(now.time_since_epoch().count())};
+  }
+  if (version >= 3) {
     TWINFER_RETURN_IF_ERROR(check_row_counts(database));
   }
-  return version;
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t time_us, verify_export_summary(database, version));
+  return SourceSummary{version, time_us};
 }
 
 Status read_previous_export(SqliteDatabase& database, const std::filesystem::path& path) {
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t version, attach_source(database, path, /*is_ledger=*/false));
+  TWINFER_ASSIGN_OR_RETURN(const SourceSummary source, attach_source(database, path, /*is_ledger=*/false));
+  const uint64_t version = source.format_version;
   return database.run_script(
       fmt::format(R"(
     CREATE TEMP TABLE previous_sessions (session_id PRIMARY KEY, last_number);
@@ -81,8 +99,10 @@ std::string create_cursor_script(uint64_t ledger_version) {
 
 Status merge_source(MergedSources& merged, const std::filesystem::path& path, bool is_ledger, bool has_cursors) {
   SqliteDatabase& database = merged.database;
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t version, attach_source(database, path, is_ledger));
-  merged.is_incremental |= is_ledger ? has_cursors : version == kLedgerExportFormatVersion;
+  TWINFER_ASSIGN_OR_RETURN(const SourceSummary source, attach_source(database, path, is_ledger));
+  const uint64_t version = source.format_version;
+  merged.is_incremental |= is_ledger ? has_cursors : is_incremental_export(version);
+  merged.time_us = std::max(merged.time_us, source.time_us);
   const auto select_uses = [&](const UseTable& table) {
     return !is_ledger ? fmt::format("SELECT {} FROM ledger.{}", table.columns, table.name)
                       : std::string(has_cursors ? table.incremental_query : table.ledger_query);
@@ -107,6 +127,11 @@ Status merge_source(MergedSources& merged, const std::filesystem::path& path, bo
         "INSERT INTO temp.unattributed_exports SELECT 1 WHERE ({}) IS NULL AND "
         "EXISTS (SELECT id FROM ledger.bundle_uses UNION ALL SELECT id FROM ledger.mask_uses);",
         party_query);
+    TWINFER_ASSIGN_OR_RETURN(const uint64_t party,
+                             database.query_integer(fmt::format("SELECT coalesce(({}), -1)", party_query)));
+    if (party < merged.export_times_us.size()) {
+      merged.export_times_us[party] = std::max(merged.export_times_us[party], source.time_us);
+    }
   }
   return database.run_script(script + "COMMIT; DETACH ledger");
 }
@@ -183,9 +208,10 @@ Status write_export(MergedSources& merged, const std::filesystem::path& path) {
         "ALTER TABLE temp.{0} DROP first_party; INSERT INTO row_counts SELECT '{0}', count(*) FROM temp.{0}",
         table.name)));
   }
-  TWINFER_RETURN_IF_ERROR(
-      database.run_script(fmt::format("PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}",
-                                      kExportFormat.magic, kExportFormat.version - (merged.is_incremental ? 0 : 1))));
+  const uint64_t version = kExportFormat.version - (merged.is_incremental ? 0 : 1);
+  TWINFER_RETURN_IF_ERROR(write_export_summary(database, version, merged.time_us));
+  TWINFER_RETURN_IF_ERROR(database.run_script(
+      fmt::format("PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}", kExportFormat.magic, version)));
   TWINFER_RETURN_IF_ERROR(database.copy_to_file("temp", path));
   return sync_directory(path.parent_path());
 }
@@ -204,7 +230,7 @@ Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sour
   if (index_path.empty() || unattributed_count > 0) {
     return count_uses(merged.database);
   }
-  const Result<AuditReport> report = update_audit_index(index_path, merged.database);
+  const Result<AuditReport> report = update_audit_index(index_path, merged.database, merged.export_times_us);
   return report.is_ok() ? report : add_context(report.get_error(), fmt::format("index {}", index_path.string()));
 }
 

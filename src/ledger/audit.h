@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -27,12 +28,17 @@ struct AuditReport {
   uint64_t unattributed_export_count = 0;
   // Only with an index: the records that precede one of their session, and that no source has shown.
   uint64_t missing_record_count = 0;
+  // Only with an index: the records that one party's exports still lacked when they were newer than all those of an
+  // earlier audit, which had the records. They do not count as unmatched.
+  uint64_t lost_record_count = 0;
+  uint64_t newly_lost_record_count = 0;       // Those that this audit has found.
+  std::vector<std::string> lost_session_ids;  // Of all of them, in hexadecimal.
 
   bool operator==(const AuditReport&) const = default;
 };
 
-// Of an incremental export. A complete one has the version before, which earlier releases read.
-constexpr uint64_t kLedgerExportFormatVersion = 4;
+// Of an incremental export. A complete one has the version before.
+constexpr uint64_t kLedgerExportFormatVersion = 6;
 
 // A source is a server's data directory, or a file from export_ledgers(). Reads each ledger without blocking its
 // server. Fails if one is missing or unreadable. Large ledgers spill to a temporary file.

@@ -13,6 +13,12 @@ constexpr std::string_view kIndexSchema = R"(
   CREATE TABLE totals (table_name PRIMARY KEY, id_count, repeated_id_count);
   CREATE TABLE sessions (session_id PRIMARY KEY, record_count, last_number, last_matched_number) WITHOUT ROWID;)";
 
+// Added by format 2. `newest_export` has one row.
+constexpr std::string_view kLossSchema = R"(
+  CREATE TABLE lost_records (session_id, sequence_number, PRIMARY KEY (session_id, sequence_number)) WITHOUT ROWID;
+  CREATE TABLE newest_export (time_us);
+  INSERT INTO newest_export VALUES (0);)";
+
 // {0} is the table's name, and {1} its columns.
 constexpr std::string_view kUseSchema = R"(
   CREATE TABLE {0} ({1}, parties, PRIMARY KEY ({1})) WITHOUT ROWID;
@@ -38,18 +44,18 @@ constexpr std::string_view kRecordSchema = R"(
   END;)";
 
 constexpr std::string_view kUnmatchedUses = R"(
-  (SELECT session_id, sequence_number FROM bundle_uses WHERE parties != 3
-   UNION ALL SELECT session_id, sequence_number FROM mask_uses WHERE parties != 3))";
+  (SELECT session_id, sequence_number, parties FROM bundle_uses WHERE parties != 3
+   UNION ALL SELECT session_id, sequence_number, parties FROM mask_uses WHERE parties != 3))";
 
 Result<SqliteDatabase> open_index(const std::filesystem::path& path) {
-  std::string schema(kIndexSchema);
+  std::string schema = std::string(kIndexSchema).append(kLossSchema);
   for (const UseTable& table : kUseTables) {
     schema += fmt::format(kUseSchema, table.name, table.columns);
   }
   schema +=
       fmt::format(kRecordSchema, "bundle_uses", "new.bundle_index = 0") + fmt::format(kRecordSchema, "mask_uses", 1);
   return storage::open_durable_database(std::filesystem::absolute(path),
-                                        {"twinfer audit index", 0x54574149 /* TWAI */, 1, schema},
+                                        {"twinfer audit index", 0x54574149 /* TWAI */, 2, schema, kLossSchema},
                                         "PRAGMA cache_size = -65536");
 }
 
@@ -82,10 +88,31 @@ Status copy_uses(const UseTable& table, SqliteDatabase& merged, SqliteDatabase& 
       {}, insert_row);
 }
 
+// Lists the unmatched records that this audit's exports must match, since those are newer than any that showed them.
+Status select_due_records(SqliteDatabase& index, const ExportTimes& export_times_us) {
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t previous_time_us, index.query_integer("SELECT time_us FROM newest_export"));
+  const int newer_parties =
+      (export_times_us[0] > previous_time_us ? 1 : 0) | (export_times_us[1] > previous_time_us ? 2 : 0);
+  TWINFER_RETURN_IF_ERROR(index.run_script(
+      fmt::format("CREATE TEMP TABLE due_records AS SELECT session_id, sequence_number FROM {} WHERE parties | {} = 3 "
+                  "EXCEPT SELECT * FROM lost_records",
+                  kUnmatchedUses, newer_parties)));
+  return index.run_statement("UPDATE newest_export SET time_us = max(time_us, ?)", {std::ranges::max(export_times_us)});
+}
+
+Status add_lost_records(SqliteDatabase& index) {
+  return index.run_script(fmt::format(
+      "INSERT INTO lost_records SELECT * FROM due_records INTERSECT SELECT session_id, sequence_number FROM {}",
+      kUnmatchedUses));
+}
+
 Result<AuditReport> read_totals(SqliteDatabase& index) {
   AuditReport report;
   const auto select_total = [](std::string_view column, std::string_view table) {
     return fmt::format("SELECT {} FROM totals WHERE table_name = '{}'", column, table);
+  };
+  const auto select_unmatched = [](std::string_view result, std::string_view condition) {
+    return fmt::format("SELECT {} FROM {} WHERE (session_id, sequence_number) {}", result, kUnmatchedUses, condition);
   };
   const std::vector<std::pair<uint64_t*, std::string>> queries = {
       {&report.consumed_bundle_count, select_total("id_count", "bundle_uses")},
@@ -94,7 +121,9 @@ Result<AuditReport> read_totals(SqliteDatabase& index) {
       {&report.reused_weight_mask_count, select_total("repeated_id_count", "mask_uses")},
       {&report.refused_reuse_count, "SELECT count(*) FROM refusals"},
       {&report.repeated_seed_count, select_total("repeated_id_count", "seed_uses")},
-      {&report.unmatched_record_count, fmt::format("SELECT count(*) FROM {}", kUnmatchedUses)},
+      {&report.unmatched_record_count, select_unmatched("count(*)", "NOT IN lost_records")},
+      {&report.lost_record_count, select_unmatched("count(*)", "IN lost_records")},
+      {&report.newly_lost_record_count, select_unmatched("count(*)", "IN due_records")},
       {&report.skipped_record_count, fmt::format("SELECT count(*) FROM {} CROSS JOIN sessions USING (session_id) "
                                                  "WHERE sequence_number <= last_matched_number",
                                                  kUnmatchedUses)},
@@ -103,18 +132,25 @@ Result<AuditReport> read_totals(SqliteDatabase& index) {
   for (const auto& [count, query] : queries) {
     TWINFER_ASSIGN_OR_RETURN(*count, index.query_integer(query));
   }
+  TWINFER_RETURN_IF_ERROR(index.run_statement(select_unmatched("DISTINCT lower(hex(session_id))", "IN lost_records"),
+                                              {}, [&](const SqliteDatabase::Row& row) {
+                                                report.lost_session_ids.emplace_back(row.get_bytes(0));
+                                                return Status();
+                                              }));
   return report;
 }
 
 }  // namespace
 
-Result<AuditReport> update_audit_index(const std::filesystem::path& path, SqliteDatabase& merged) {
+Result<AuditReport> update_audit_index(const std::filesystem::path& path, SqliteDatabase& merged,
+                                       const ExportTimes& export_times_us) {
   TWINFER_ASSIGN_OR_RETURN(SqliteDatabase index, open_index(path));
   TWINFER_RETURN_IF_ERROR(index.run_transaction([&]() -> Status {
+    TWINFER_RETURN_IF_ERROR(select_due_records(index, export_times_us));
     for (const UseTable& table : kUseTables) {
       TWINFER_RETURN_IF_ERROR(copy_uses(table, merged, index));
     }
-    return {};
+    return add_lost_records(index);
   }));
   return read_totals(index);
 }

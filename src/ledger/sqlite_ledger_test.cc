@@ -370,6 +370,48 @@ TEST_F(DailyAuditTest, AnOmittedExportShowsUntilItIsAdded) {
   EXPECT_EQ(audit_day(1), *audit_ledgers({directory_, partner_directory_}));
 }
 
+TEST_F(DailyAuditTest, ARecordThatANewerExportStillLacksIsLost) {
+  const std::vector<LedgerRecord> records = {create_record(3, 1), create_record(4, 1)};
+  ASSERT_TRUE(ledger_->append_records(records_).is_ok() && partner_->append_records(records_).is_ok());
+  ASSERT_TRUE(ledger_->append_records(records).is_ok());
+  export_day({});
+  for (size_t repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_EQ(audit_day(0).unmatched_record_count, 2);
+    EXPECT_EQ(audit_day(0).lost_record_count, 0);
+  }
+  ASSERT_TRUE(partner_->append_records({records[0]}).is_ok());
+  export_day({});
+  EXPECT_EQ(audit_day(1).newly_lost_record_count, 1);
+  export_day({});
+  const AuditReport report = audit_day(2);
+  EXPECT_EQ(std::tuple(report.newly_lost_record_count, report.lost_record_count, report.unmatched_record_count),
+            std::tuple(0, 1, 0));
+  EXPECT_EQ(report.lost_session_ids, std::vector{session_id_.to_hex()});
+  ASSERT_TRUE(partner_->append_records({records[1]}).is_ok());
+  export_day({});
+  EXPECT_EQ(audit_day(3), *audit_ledgers({directory_, partner_directory_}));
+}
+
+TEST_F(DailyAuditTest, NoFlippedBitOfAnExportChangesAnAuditOrEntersTheIndex) {
+  export_day(records_);
+  const std::filesystem::path damaged_path = root_ / "damaged.export";
+  const std::string contents = *read_file(get_export_path(0, 0), SIZE_MAX);
+  const AuditReport expected = audit_day(0);
+  size_t refusal_count = 0;
+  for (size_t index = 0; index < contents.size(); ++index) {
+    if (contents[index] != 0) {  // Most other bytes are free space.
+      std::string damaged = contents;
+      damaged[index] = char(damaged[index] ^ (1 << (index % 8)));
+      std::ofstream(damaged_path, std::ios::binary) << damaged;
+      const Result<AuditReport> report = audit_ledgers({damaged_path, get_export_path(1, 0)}, root_ / "index.sqlite");
+      refusal_count += report.is_ok() ? 0 : 1;
+      ASSERT_TRUE(!report.is_ok() || *report == expected) << "byte " << index;
+    }
+  }
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_EQ(audit_day(0), expected);
+}
+
 TEST_F(SqliteLedgerTest, AuditFailsOnAMissingLedgerWithoutCreatingIt) {
   EXPECT_THAT(audit_ledgers({directory_, root_}).get_error().message, HasSubstr(get_ledger_path(root_)));
   EXPECT_FALSE(std::filesystem::exists(get_ledger_path(root_)));
