@@ -76,10 +76,10 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
             ("STORESCU", "dicom", "submit", "accepted", ids[1]),
             ("privacy.officer", "http", "cancel", "ok", ids[2]),
             ("privacy.officer", "http", "erase", "ok", *ids),
-            ("privacy.officer", "http", "find", "ok", *ids),
+            *[("privacy.officer", "http", "find", "ok", *ids)] * 2,  # The command `erase` searches first.
             ("ris", "http", "cancel", "denied"),
             ("ris", "http", "erase", "denied"),
-            ("ris", "http", "find", "denied"),
+            *[("ris", "http", "find", "denied")] * 2,
             ("ris", "http", "readmit", "denied"),
             ("ris", "http", "submit", "accepted", ids[2]),
             ("ris", "http", "submit", "invalid"),

@@ -639,7 +639,6 @@ def test_duplicate_after_a_note_of_the_corrected_patient_is_held(gateway):
     assert len(drop_held_reports(gateway)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a request shows that a note has the former patient")
 def test_note_does_not_hold_the_correction_of_an_erased_request(gateway):
     gateway.store_scans([scan := create_scan(PatientID="FORGOTTEN")])
     run_command(gateway, "erase", patient_id="FORGOTTEN")

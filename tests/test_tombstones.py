@@ -138,9 +138,11 @@ def test_later_exclusion_of_an_erased_study_outlasts_a_restart(gateway):
     assert count_matches(gateway, "ERASED") == 1
 
 
-@pytest.mark.parametrize(("sync_number", "expected_patients"), [(1, ["ERASED", "KEPT"]), (2, ["KEPT"])])
-def test_kill_between_the_sync_of_the_file_and_the_commit(gateway, tmp_path, sync_number, expected_patients):
-    """The first sync precedes the file's renaming, and the second is that of its directory."""
+@pytest.mark.parametrize(
+    ("sync_number", "expected_patients"), [(1, ["ERASED", "KEPT"]), (2, ["ERASED", "KEPT"]), (3, ["KEPT"]), (4, ["KEPT"])]
+)
+def test_kill_at_each_sync_of_the_file(gateway, tmp_path, sync_number, expected_patients):
+    """A write syncs the file and then its directory. The first write precedes the commit, and only tests the volume."""
     (directory := tmp_path / "volume/data").mkdir(parents=True)
     gateway.store_scans(create_scan(index, PatientID=name) for index, name in enumerate(["ERASED", "KEPT"]))
     set_tombstone_file(gateway, directory / "tombstones")

@@ -74,7 +74,8 @@ Result<GatewayClient> GatewayClient::create(const GatewayOptions& options) {
 }
 
 Result<nlohmann::ordered_json> GatewayClient::send_request(const std::string& target, const char* expected_key,
-                                                           Duration timeout, transport::HttpUpload upload) const {
+                                                           Duration timeout, transport::HttpUpload upload,
+                                                           nlohmann::ordered_json* error_body) const {
   if (!authorization_.empty()) {
     upload.headers["Authorization"] = authorization_;
   }
@@ -88,6 +89,9 @@ Result<nlohmann::ordered_json> GatewayClient::send_request(const std::string& ta
     return body;
   }
   if (body.contains("error") && body["error"].is_string()) {
+    if (error_body != nullptr) {
+      *error_body = body;
+    }
     return Error{get_error_code(response->status),
                  response->status == 401 ? "the gateway expects a valid token in --token-file"
                                          : escape_text(body["error"].get<std::string>(), /*escapes_controls=*/true)};

@@ -27,8 +27,10 @@ class GatewayClient {
 
   // Returns the response's JSON object, which has `expected_key`. Errors:
   // kUnavailable (a repetition may succeed), kInvalidArgument (the gateway refuses this body), and others.
+  // A gateway's error response is also stored in `error_body`.
   Result<nlohmann::ordered_json> send_request(const std::string& target, const char* expected_key, Duration timeout,
-                                              transport::HttpUpload upload = {.is_post = false}) const;
+                                              transport::HttpUpload upload = {.is_post = false},
+                                              nlohmann::ordered_json* error_body = nullptr) const;
 
  private:
   std::string url_;

@@ -163,6 +163,14 @@ void print_matches(const Json& matches, const Operation& operation) {
              is_cut ? ", of which the newest are listed" : "");
 }
 
+void print_output(const Json& matches, const RequestsOptions& options, const Operation& operation) {
+  if (options.prints_json) {
+    fmt::print("{}\n", format_json_line(matches));
+  } else {
+    print_matches(matches, operation);
+  }
+}
+
 void warn_of_recent_corrections(const Json& age_s) {
   fmt::print(
       stderr, "warning: a request under a former patient may be neither erased nor named {}\n",
@@ -173,17 +181,37 @@ void warn_of_recent_corrections(const Json& age_s) {
           : "after a correction in the PACS, since the gateway has not rechecked every request there");
 }
 
-Status run_operation(const RequestsOptions& options, const Operation& operation) {
+// An erasure that fails, or whose response is lost, may still have deleted its matches. Its repetition then finds
+// nothing, so this prints them.
+Result<Json> send_operation(const RequestsOptions& options, const Operation& operation) {
   TWINFER_ASSIGN_OR_RETURN(const GatewayClient gateway, GatewayClient::create(options.gateway));
-  TWINFER_ASSIGN_OR_RETURN(
-      const Json matches,
-      gateway.send_request(fmt::format("/v1/requests/{}", operation.route), "request_count", kResponseTimeout,
-                           {{{"Content-Type", "application/json"}}, format_json_line(options.selector)}));
-  if (options.prints_json) {
-    fmt::print("{}\n", format_json_line(matches));
-  } else {
-    print_matches(matches, operation);
+  Json error_body;
+  const auto send_selector = [&](std::string_view route) {
+    return gateway.send_request(fmt::format("/v1/requests/{}", route), "request_count", kResponseTimeout,
+                                {{{"Content-Type", "application/json"}}, format_json_line(options.selector)},
+                                &error_body);
+  };
+  if (operation.route != std::string_view("erase")) {
+    return send_selector(operation.route);
   }
+  const Result<Json> found = send_selector("find");
+  if (!found.is_ok() && error_body.is_null()) {
+    return found.get_error();
+  }
+  error_body = Json();
+  Result<Json> erased = send_selector("erase");
+  // The gateway's other errors precede any change.
+  if (!erased.is_ok() && (error_body.contains("request_count") || (error_body.is_null() && found.is_ok()))) {
+    Operation attempt = operation;
+    attempt.summary_verb = "may have erased";
+    print_output(error_body.is_null() ? *found : error_body, options, attempt);
+  }
+  return erased;
+}
+
+Status run_operation(const RequestsOptions& options, const Operation& operation) {
+  TWINFER_ASSIGN_OR_RETURN(const Json matches, send_operation(options, operation));
+  print_output(matches, options, operation);
   if (matches.value("has_unindexed_requests", false) && !options.selector.contains("request_id")) {
     fmt::print(stderr, "warning: the spool has requests of an earlier release, which only --request-id may select\n");
   }

@@ -112,6 +112,8 @@ struct ResendIdentity {
   std::string attributes;
   // With `instance`: the rotation and mirroring that the attributes select.
   uint32_t rendering = 0;
+  // With `instance`: the order's identifiers and the issuers' entity IDs, which the report copies too.
+  std::string order_attributes;
 };
 
 // The spool's event count and clock at the last commit that a gateway has seen.

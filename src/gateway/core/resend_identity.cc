@@ -1,5 +1,7 @@
 #include "gateway/core/resend_identity.h"
 
+#include <dcmtk/dcmdata/dcdeftag.h>
+
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/orientation.h"
 
@@ -23,9 +25,14 @@ ResendIdentity get_resend_identity(const imaging::DicomAttributes& attributes) {
     identity.key += "\\" + attributes.issuer_of_patient_id;
   }
   for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
-    if (const std::string& value = attributes.*field.member; field.is_shared_by_study && !value.empty()) {
-      identity.attributes +=
-          fmt::format("\\{:04x}{:04x}:{}:{}", field.tag.getGroup(), field.tag.getElement(), value.size(), value);
+    const bool identifies_order = field.belongs_to_order || field.sequence == DCM_IssuerOfPatientIDQualifiersSequence;
+    if (const std::string& value = attributes.*field.member;
+        (field.is_shared_by_study || identifies_order) && !value.empty()) {
+      // Several sequences have attributes with one tag.
+      const std::string sequence =
+          identifies_order ? fmt::format("{:04x}{:04x}", field.sequence.getGroup(), field.sequence.getElement()) : "";
+      (identifies_order ? identity.order_attributes : identity.attributes) += fmt::format(
+          "\\{}{:04x}{:04x}:{}:{}", sequence, field.tag.getGroup(), field.tag.getElement(), value.size(), value);
     }
   }
   return identity;

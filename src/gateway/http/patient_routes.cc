@@ -38,9 +38,7 @@ HttpResponse make_matches_response(const RouteContext& context, const SearchResu
   return make_json_response(explain_matches(matches, context.telemetry.get_state().readiness));
 }
 
-// Precedes the change, so that a crash leaves no change without a log entry.
-void log_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
-                const SearchResult& matches) {
+AccessEvent create_change_event(std::string_view action, const SearchResult& matches) {
   AccessEvent event = {action, matches.list_request_ids(), "ok", /*is_synced=*/true};
   for (const auto& [id, exclusion] : matches.exclusions) {
     event.exclusion_ids.push_back(id);
@@ -50,19 +48,18 @@ void log_change(const RouteContext& context, const HttpRequest& request, std::st
       std::swap(event.request_ids[index], event.request_ids[event.ended_count++]);
     }
   }
-  context.service.get_access_log().record_event(request.caller, event);
+  return event;
 }
 
-Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
-                                  const SearchResult& matches,
-                                  const std::function<Result<SearchResult>()>& change_spool) {
-  log_change(context, request, action, matches);
-  const Result<SearchResult> changed_matches = change_spool();
-  if (!changed_matches.is_ok() && is_tombstone_write_error(changed_matches.get_error())) {
-    context.service.get_access_log().record_event(request.caller, {action, matches.list_request_ids(), "failed"});
-  }
-  TWINFER_RETURN_IF_ERROR(changed_matches);
-  return make_matches_response(context, *changed_matches);
+// Replaces `matches` with their state at the change.
+Status apply_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
+                    SearchResult& matches, const std::function<Result<SearchResult>()>& change_spool) {
+  return run_logged_change(context, request, create_change_event(action, matches),
+                           [&](const std::function<void()>& log_command) -> Status {
+                             log_command();
+                             TWINFER_ASSIGN_OR_RETURN(matches, change_spool());
+                             return {};
+                           });
 }
 
 Result<HttpResponse> handle_search(const RouteContext& context, HttpRequest& request) {
@@ -77,23 +74,36 @@ Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpReques
   matches.exclusions.clear();
   std::erase_if(matches.requests,
                 [](const FoundRequest& match) { return !match.is_pending() && match.reports.empty(); });
-  return apply_change(context, request, "cancel", matches, [&] {
+  TWINFER_RETURN_IF_ERROR(apply_change(context, request, "cancel", matches, [&] {
     return cancel_requests(context.spool.get_database(), matches,
-                           make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", request.caller.name));
-  });
+                           make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", request.caller.name),
+                           request.receipt);
+  }));
+  return make_matches_response(context, matches);
 }
 
+// An erasure that fails may still have deleted the matches, and its repetition then finds nothing. So the error lists
+// them.
 Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& request) {
-  TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches_to_change(context, request, "erase"));
-  TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
-  return apply_change(context, request, "erase", matches, [&]() -> Result<SearchResult> {
-    SpoolDatabase& database = context.spool.get_database();
-    TWINFER_ASSIGN_OR_RETURN(SearchResult erased, erase_requests(database, matches));
-    TWINFER_RETURN_IF_ERROR(erase_late_copies(database, selector, erased, [&](const SearchResult& copies) {
-      log_change(context, request, "erase", copies);
-    }));
-    return erase_and_recheck(context, selector, std::move(erased));
-  });
+  TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches_to_change(context, request, "erase"));
+  const RequestSelector selector = matches.selector.value();
+  SpoolDatabase& database = context.spool.get_database();
+  Status status = apply_change(context, request, "erase", matches,
+                               [&] { return erase_requests(database, matches, request.receipt); });
+  const auto log_copies = [&](const SearchResult& copies) {
+    context.service.get_access_log().record_event(request.caller, create_change_event("erase", copies));
+  };
+  status = status.is_ok() ? erase_late_copies(database, selector, matches, log_copies, request.receipt) : status;
+  const Status recheck_status = recheck_erased_requests(context, selector, matches);
+  status = status.is_ok() ? recheck_status : status;
+  if (status.is_ok()) {
+    return make_matches_response(context, matches);
+  }
+  HttpResponse response = make_error_response(status.get_error());
+  Json body = explain_matches(matches, context.telemetry.get_state().readiness);
+  body["error"] = status.get_error().message;
+  response.body = make_json_response(body).body;
+  return response;
 }
 
 Result<HttpResponse> handle_lift(const RouteContext& context, HttpRequest& request) {
@@ -106,13 +116,29 @@ Result<HttpResponse> handle_lift(const RouteContext& context, HttpRequest& reque
                       "expected a JSON object of at most {} bytes with the strings patient_id and sop_instance_uid",
                       kMaxSelectorBytes);
   }
-  TWINFER_RETURN_IF_ERROR(context.spool.get_database().get_tombstones().lift_image(
-      normalize_identifier(body["patient_id"]), normalize_identifier(body["sop_instance_uid"])));
-  context.service.get_access_log().record_event(request.caller, {"lift"});
+  TWINFER_RETURN_IF_ERROR(run_logged_change(context, request, {"lift"}, [&](const std::function<void()>& log_command) {
+    return context.spool.get_database().get_tombstones().lift_image(normalize_identifier(body["patient_id"]),
+                                                                    normalize_identifier(body["sop_instance_uid"]),
+                                                                    request.receipt, log_command);
+  }));
   return make_json_response({{"image_count", 1}});
 }
 
 }  // namespace
+
+Status run_logged_change(const RouteContext& context, const HttpRequest& request, const AccessEvent& event,
+                         const std::function<Status(const std::function<void()>& log_command)>& change_spool) {
+  const AccessLog& access_log = context.service.get_access_log();
+  bool is_logged = false;
+  Status status = change_spool([&] {
+    access_log.record_event(request.caller, event);
+    is_logged = true;
+  });
+  if (!status.is_ok() && is_logged) {
+    access_log.record_event(request.caller, {event.action, event.request_ids, "failed"});
+  }
+  return status;
+}
 
 Result<RequestSelector> parse_selector(std::string_view text) {
   Json body = parse_small_body(text);

@@ -42,8 +42,7 @@ Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optio
   return Json{{"reports", std::move(descriptions)}, {"next_after", next_id}};
 }
 
-Result<SearchResult> erase_and_recheck(const RouteContext& context, const RequestSelector& selector,
-                                       SearchResult matches) {
+Status recheck_erased_requests(const RouteContext& context, const RequestSelector& selector, SearchResult& matches) {
   std::map<RequestId, FoundRequest*> matches_by_id;
   std::vector<RecheckedRequest> requests;
   for (FoundRequest& match : matches.requests) {
@@ -59,7 +58,7 @@ Result<SearchResult> erase_and_recheck(const RouteContext& context, const Reques
   // Precedes the list, so that the age is an upper bound.
   TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids_age, context.delivery_service.read_max_recheck_age());
   TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids, list_orphaned_ids(context.spool.get_database()));
-  return matches;
+  return {};
 }
 
 void add_recheck_routes(HttpServer& server, const RouteContext& context) {

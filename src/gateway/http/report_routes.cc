@@ -123,8 +123,10 @@ Result<HttpResponse> drop_report(const RouteContext& context, HttpRequest& reque
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "drop_report"));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
-  TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().drop_report(id));
-  record_action(context, request, "drop_report", id);
+  TWINFER_RETURN_IF_ERROR(
+      run_logged_change(context, request, {"drop_report", {id}}, [&](const std::function<void()>& log_command) {
+        return context.service.get_report_queue().drop_report(id, request.receipt, log_command);
+      }));
   return make_json_response({{"report_count", 1}});
 }
 

@@ -72,8 +72,11 @@ void add_unchecked_range_notice(Json& object);
 Json describe_request(const RequestRecord& record);
 // Follows the erasure of `matches`, so that a slow PACS does not delay it. Adds what the rechecks find, and the other
 // orphaned requests.
-Result<SearchResult> erase_and_recheck(const RouteContext& context, const RequestSelector& selector,
-                                       SearchResult matches);
+Status recheck_erased_requests(const RouteContext& context, const RequestSelector& selector, SearchResult& matches);
+// `change_spool` calls `log_command` before its change, so that no change lacks `event`. After an error, a `failed`
+// entry follows.
+Status run_logged_change(const RouteContext& context, const HttpRequest& request, const AccessEvent& event,
+                         const std::function<Status(const std::function<void()>& log_command)>& change_spool);
 // The schema RecheckedReports, with the first `max_count` requests above `after_id` that have `mark`.
 Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id,
                                       size_t max_count);

@@ -1,7 +1,6 @@
 #include "gateway/reconciliation/decision.h"
 
 #include "gateway/core/image_identifiers.h"
-#include "imaging/dicom_attributes.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -55,8 +54,9 @@ Comparison compare_image(const ImageEvent& image, const RelatedRecord& record) {
       .is_input_known =
           !input.input_digest.empty() && stored.input_digest() != compute_input_digest(stored.instance_digest(), {}),
       .has_same_input = !input.input_digest.empty() && input.input_digest == stored.input_digest(),
-      .has_same_attributes =
-          stored.contents_digest() == image.key.contents_digest && stored.rendering() == image.key.rendering,
+      .has_same_attributes = stored.contents_digest() == image.key.contents_digest &&
+                             stored.rendering() == image.key.rendering &&
+                             !are_both_set_and_different(stored.order_digest(), image.key.order_digest),
       .has_other_preview = has_other_preview(input.preview, stored),
       .is_ineligible = input.is_ineligible,
       .is_anonymized_copy = !has_same_key && image.identifiers.is_anonymized() && !get_image(record).is_anonymized()};
@@ -126,16 +126,20 @@ std::vector<size_t> list_predecessors(const SubmissionEvent& submission, Records
   return indexes;
 }
 
-// An outdated resend gets its request, but it confirms and releases nothing.
-Decision decide_resend(const SubmissionEvent& submission, const RelatedRecord& record, size_t index, bool is_outdated) {
+// After an error in `order`, the resend may precede a hold or a correction, so it must not be what ends them.
+Decision decide_resend(const SubmissionEvent& submission, const RelatedRecord& record, size_t index,
+                       const Status& order) {
+  if (!order.is_ok() && !submission.is_rejected && (record.hold_cause || record.stored->is_image_outdated())) {
+    return {order};
+  }
   Decision decision = {.equal_index = index, .priority = submission.priority};
   if (submission.priority < Priority(record.stored->priority()) && is_unfinished(record)) {
     decision.actions.push_back({index, ActionKind::kRaisePriority});
   }
-  if (!is_outdated && !submission.key.instance_digest.empty()) {
+  if (!submission.key.instance_digest.empty() || record.is_restored) {
     decision.actions.push_back({index, ActionKind::kConfirm});
   }
-  if (!is_outdated && record.hold_cause && !submission.is_rejected) {
+  if (record.hold_cause && !submission.is_rejected) {
     decision.actions.push_back({index, ActionKind::kRelease});
     if (submission.replay_cause) {
       decision.actions.push_back({index, ActionKind::kHold, *submission.replay_cause});
@@ -157,7 +161,7 @@ Decision decide_event(const SubmissionEvent& submission, Records records) {
     }
     const bool is_equal = is_equal_submission(submission, record);
     if (is_equal && can_serve_resend(record, submission)) {
-      return decide_resend(submission, record, index, !order.is_ok());
+      return decide_resend(submission, record, index, order);
     }
     if (!is_equal && !has_instance) {
       key_conflict = make_error(
@@ -245,7 +249,13 @@ Decision decide_event(const TombstoneEvent& event, Records records) {
     const bool has_report = is_undelivered(record.report_state);
     const bool ends_request =
         !tombstone.cause().empty() && record.stored && RequestState(record.stored->state()) == RequestState::kPending;
-    if (tombstone.kind() == wire::Tombstone::ERASED_REQUEST) {
+    // The gateway that confirmed the resend lacked the tombstone. With it, the resend would have become a new request.
+    if (record.stored && tombstone.time_us() != 0 && !event.is_final &&
+        uint64_t(record.stored->confirmation_time_us()) > tombstone.time_us()) {
+      if (has_report && record.stored->correction_time_us() < tombstone.time_us()) {
+        decision.actions.push_back({index, ActionKind::kHold, HoldCause::kCancelledImage});
+      }
+    } else if (tombstone.kind() == wire::Tombstone::ERASED_REQUEST) {
       decision.actions.push_back({index, ActionKind::kErase});
     } else if (tombstone.kind() == wire::Tombstone::CANCELLED_REQUEST && (has_report || ends_request)) {
       decision.actions.push_back({index, ActionKind::kCancel});
@@ -273,6 +283,7 @@ bool is_conflicting_version(const RelatedRecord& first, const RelatedRecord& sec
   const wire::SpooledRequest &left = *first.stored, &right = *second.stored;
   return (left.key_digest() == right.key_digest() || have_equal_query_keys(get_image(first), get_image(second))) &&
          (left.contents_digest() != right.contents_digest() || left.rendering() != right.rendering() ||
+          are_both_set_and_different(left.order_digest(), right.order_digest()) ||
           (left.instance_digest() == right.instance_digest() && left.input_digest() != right.input_digest()));
 }
 
@@ -312,31 +323,6 @@ MessageOrder get_message_order(const std::optional<Receipt>& receipt, uint64_t c
 
 Decision decide_actions(const Event& event, std::span<const RelatedRecord> records) {
   return std::visit([&](const auto& alternative) { return decide_event(alternative, records); }, event);
-}
-
-bool is_rejected_by_note(const wire::Exclusion& note, const wire::ImageIdentifiers& image,
-                         std::span<const RelatedRecord> study_records) {
-  if (!has_other_patient(note.identifiers(), image)) {
-    return true;
-  }
-  const bool lists_all_instances = std::ranges::count(note.rejected_uids(), imaging::kAllInstances) > 0;
-  std::map<int64_t, bool> has_notes_patient_by_time;  // Of the instance's requests.
-  for (const RelatedRecord& record : study_records) {
-    if (!record.stored) {
-      continue;
-    }
-    const bool has_same_instance = get_image(record).sop_instance_uid() == image.sop_instance_uid();
-    const bool has_notes_patient = get_image(record).patient_id() == note.identifiers().patient_id() &&
-                                   has_other_patient(get_image(record), image);
-    if (has_notes_patient && (has_same_instance || lists_all_instances) &&
-        record.stored->acceptance_time_us() <= note.time_us()) {
-      return false;
-    }
-    if (has_same_instance) {
-      has_notes_patient_by_time[record.stored->acceptance_time_us()] = has_notes_patient;
-    }
-  }
-  return has_notes_patient_by_time.empty() || !has_notes_patient_by_time.begin()->second;
 }
 
 // For an image of the same patient and study, neither a temporary refusal nor another model's is a correction.

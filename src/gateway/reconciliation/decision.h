@@ -26,6 +26,7 @@ struct RelatedRecord {
   std::optional<HoldCause> hold_cause;
   // Its undelivered report is damaged, or a correction that a restore has lost may have replaced its delivered one.
   bool is_report_lost = false;
+  bool is_restored = false;  // It comes from a restored copy of the spool.
 };
 
 // Empty without an overlay. A preview also shows the pixels outside the input.
@@ -69,7 +70,7 @@ struct ImageEvent {
 struct SubmissionEvent : ImageEvent {
   Priority priority = Priority::kLive;
   bool needs_report = false;
-  bool is_rejected = false;  // See is_rejected_by_note().
+  bool is_rejected = false;  // A rejection note holds its report.
   // During a restore, a sender may replay an image before its correction: kPossibleReplay, or kCancelledImage if an
   // earlier report of it was cancelled.
   std::optional<HoldCause> replay_cause;
@@ -88,6 +89,8 @@ struct RejectionNoteEvent {};
 // Its related record has the tombstone's id.
 struct TombstoneEvent {
   wire::Tombstone tombstone;
+  // It also applies after a later resend: its command is running, or it is an erasure that refuses the resend.
+  bool is_final = false;
 };
 
 // The spool is an older copy. Every record with an undelivered report is related.
@@ -141,15 +144,12 @@ struct Decision {
 
 Decision decide_actions(const Event& event, std::span<const RelatedRecord> records);
 
-// Whether `note` holds the report of `image`, which it lists. It does unless `study_records` show that it names the
-// former patient, and `image` is the correction.
-bool is_rejected_by_note(const wire::Exclusion& note, const wire::ImageIdentifiers& image,
-                         std::span<const RelatedRecord> study_records);
 // Whether `exclusion` has a refused version of `image`, so that a request of `model_name` for it may be outdated.
 bool may_correct_image(const wire::Exclusion& exclusion, const wire::ImageIdentifiers& image,
                        std::string_view model_name);
 // Of the exclusion's last images.
 std::set<std::string> list_excluded_uids(const wire::Exclusion& exclusion);
+// It only tests values for equality and emptiness, so it also compares their keyed digests.
 bool has_other_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second);
 
 }  // namespace twinfer::gateway

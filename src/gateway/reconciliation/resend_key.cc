@@ -19,6 +19,7 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
         compute_short_digest({view_as_bytes("instance:"), view_as_bytes(scope), view_as_bytes(identity.instance)});
     key.contents_digest = compute_short_digest({view_as_bytes(identity.attributes)});
     key.rendering = identity.rendering;
+    key.order_digest = compute_short_digest({view_as_bytes(identity.order_attributes)});
   }
   return key;
 }

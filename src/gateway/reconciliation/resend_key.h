@@ -16,6 +16,8 @@ struct ResendKey {
   uint32_t rendering = 0;
   // Without an instance: the patient that the submission names, if any. A request of another patient is not equal.
   std::optional<wire::ImageIdentifiers> patient;
+  // With an instance. It is no part of `contents_digest`, so that a request of an earlier format can still be equal.
+  std::string order_digest;
 };
 
 ResendKey compute_resend_key(Interface interface, std::string_view model_name, const ResendIdentity& identity,

@@ -26,12 +26,26 @@ struct LoggedChange {
 
 struct LoggedChanges {
   std::map<RequestId, std::map<wire::Tombstone::Kind, LoggedChange>> last_changes;
-  TombstoneBatch exclusions;
+  // Of each erasure, by its request ids, which are all that the entry of its failure repeats.
+  std::map<std::string, std::vector<TombstoneBatch>> exclusions;
 };
 
 // An exclusion's id has the size of a request's.
 Result<RequestId> parse_logged_id(const Json& text) {
   return RequestId::parse_hex(text.is_string() ? text.get<std::string>() : "");
+}
+
+void add_erased_exclusions(Json& entry, int64_t time_us, std::vector<TombstoneBatch>& erasures) {
+  if (entry["outcome"] != "ok") {
+    erasures.resize(erasures.size() - size_t(!erasures.empty()));
+    return;
+  }
+  TombstoneBatch& batch = erasures.emplace_back();
+  for (const Json& text : entry["exclusion_ids"]) {
+    if (const Result<RequestId> id = parse_logged_id(text); id.is_ok()) {
+      batch.push_back(create_tombstone(wire::Tombstone::ERASED_EXCLUSION, id->to_bytes(), time_us));
+    }
+  }
 }
 
 void add_log_entry(Json entry, LoggedChanges& changes) {
@@ -42,10 +56,8 @@ void add_log_entry(Json entry, LoggedChanges& changes) {
     return;
   }
   const int64_t time_us = absl::ToUnixMicros(time) + 999;  // The log has milliseconds.
-  for (const Json& text : entry["exclusion_ids"]) {
-    if (const Result<RequestId> id = parse_logged_id(text); id.is_ok()) {
-      changes.exclusions.push_back(create_tombstone(wire::Tombstone::ERASED_EXCLUSION, id->to_bytes(), time_us));
-    }
+  if (entry["action"] == "erase") {
+    add_erased_exclusions(entry, time_us, changes.exclusions[entry["request_ids"].dump()]);
   }
   const wire::Tombstone::Kind kind = get_logged_kinds().at(entry["action"]);
   // Release 0.2.0 does not log it, so any of the requests may have had a confirmed result.
@@ -86,7 +98,12 @@ Result<TombstoneBatch> import_access_log(SpoolDatabase& database, const std::fil
   std::vector<RequestId> ids;
   std::ranges::transform(changes.last_changes, std::back_inserter(ids), [](const auto& entry) { return entry.first; });
   TWINFER_ASSIGN_OR_RETURN(const std::vector<RequestId> missing_ids, list_missing_requests(database, ids));
-  TombstoneBatch tombstones = changes.exclusions;
+  TombstoneBatch tombstones;
+  for (const auto& [request_ids, erasures] : changes.exclusions) {
+    for (const TombstoneBatch& batch : erasures) {
+      tombstones.insert(tombstones.end(), batch.begin(), batch.end());
+    }
+  }
   for (const auto& [id, changes_by_kind] : changes.last_changes) {
     SearchResult matches;
     if (!std::ranges::binary_search(missing_ids, id)) {  // Nearly all are missing, and found in batches.

@@ -6,7 +6,8 @@
 namespace twinfer::gateway {
 
 // See TombstoneStore::open_file(). A new `tombstone_file` gets the changes that `access_log_file` names, except for
-// those of a stored request whose command has failed, or that a resend has confirmed since.
+// those of an exclusion or a stored request whose command has failed, and of a request that a resend has confirmed
+// since.
 Status open_tombstone_file(SpoolDatabase& database, const std::filesystem::path& tombstone_file,
                            const std::filesystem::path& access_log_file);
 

@@ -35,6 +35,7 @@ struct SalvagedSpool {
   std::map<std::string, std::shared_ptr<const model::ModelVersion>> versions;
   SqlRows documents;
   std::map<uint64_t, wire::Exclusion> exclusions;  // By number.
+  std::set<std::string> exclusion_ids;
   // By request id. A value is an input or a delivery context.
   std::map<std::string, SqlRow> format1_rows;
   std::map<std::string, std::vector<std::string>> format1_values;
@@ -122,6 +123,7 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     contents.delivery_context = *std::move(context);
     contents.hold_cause = std::max(contents.hold_cause.value_or(HoldCause::kRestoredSpool), HoldCause(row[7].integer));
   } else if (const auto excluded = open_column("exclusions", 4, 3)) {
+    spool.exclusion_ids.insert(id);
     if (wire::Exclusion copy; copy.ParseFromString(*excluded) &&
                               copy.submission_count() > spool.exclusions[row[1].integer].submission_count()) {
       spool.exclusions[row[1].integer] = std::move(copy);
@@ -164,6 +166,21 @@ bool has_lost_documents(storage::SqliteDatabase& database, const SalvagedSpool& 
   return is_complete("SELECT kind, name FROM documents LIMIT 0") &&
          !is_complete("SELECT kind, name FROM documents ORDER BY kind, name") &&
          !is_complete("SELECT kind, name FROM documents NOT INDEXED");
+}
+
+// Before its conversion, a spool has its rejection notes only in the table `exclusions`.
+bool may_have_lost_notes(storage::SqliteDatabase& database, const SalvagedSpool& spool) {
+  const auto check_exclusion = [&](const storage::SqliteDatabase::Row& row) -> Status {
+    return spool.exclusion_ids.contains(std::string(row.get_bytes(0)))
+               ? Status()
+               : Error{ErrorCode::kDataLoss, "an exclusion is lost"};
+  };
+  const auto is_complete = [&](const char* query) {
+    return database.run_statement(query, {}, check_exclusion).is_ok();
+  };
+  return !(spool.state && spool.state->has_converted_tombstones()) &&
+         is_complete("SELECT id FROM exclusions LIMIT 0") && !is_complete("SELECT id FROM exclusions ORDER BY id") &&
+         !is_complete("SELECT id FROM exclusions NOT INDEXED");
 }
 
 // As SpoolState.used_bytes counts them.
@@ -265,6 +282,7 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     state.set_commit_count(uint64_t(state.database_time_us()));  // Above that of every copy of the file.
     state.set_move_id(previous_state.move_id());
     *state.mutable_abandoned_move_ids() = previous_state.abandoned_move_ids();
+    state.set_has_converted_tombstones(previous_state.has_converted_tombstones() && !summary.lacks_documents);
     state.set_has_unlisted_loss(summary.has_unlisted_loss);
     for (const auto& [id, request] : spool.requests) {
       if (request.number == 0) {
@@ -331,7 +349,7 @@ Result<RecoverySummary> replace_spool_file(const SpoolOptions& options, const fs
   add_format1_requests(spool);
   const bool lacks_documents = has_lost_documents(damaged_database, spool);
   RecoverySummary summary = {
-      .has_unlisted_loss = !is_complete || lacks_documents,
+      .has_unlisted_loss = !is_complete || lacks_documents || may_have_lost_notes(damaged_database, spool),
       .lacks_documents = lacks_documents,
       .damaged_file = fmt::format("{}.damaged-{}", path.string(), get_wall_time().time_since_epoch().count())};
   fs::remove_all(work_directory, error);

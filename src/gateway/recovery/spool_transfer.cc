@@ -156,6 +156,7 @@ Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t mo
     TWINFER_RETURN_IF_ERROR(source.run_read([&](Transaction& transaction) {
       for (auto& [id, number, exclusion] : list_exclusion_rows(transaction, last_number, kCopyBatchSize)) {
         cursor.set_last_exclusion_number(last_number = number);
+        summary.damaged_count += size_t(!exclusion);
         const std::string mark = id + std::to_string(exclusion ? exclusion->time_us() : 0);
         if (exclusion && !progress.foreign_exclusion_marks.contains(mark)) {
           exclusion->set_is_temporary(!exclusion->has_is_temporary() || exclusion->is_temporary());
@@ -275,8 +276,6 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
     if (batch.empty()) {
       TWINFER_RETURN_IF_ERROR(
           copy_exclusions(source.get_database(), target.get_database(), state.move_id(), progress, summary));
-      // Stores the tombstones of the last batch's conflicts.
-      TWINFER_RETURN_IF_ERROR(target.get_database().run_write([](Transaction&) { return Status(); }));
       return summary;
     }
     if (last_number > progress.last_number) {

@@ -7,6 +7,7 @@
 #include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
+#include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/slot_table.h"
 #include "gateway/spool/tombstone_store.h"
 #include "imaging/eligibility.h"
@@ -36,6 +37,7 @@ struct AdmissionAttempt {
   const InputSummaries& inputs;
   MessageOrder order = get_message_order(first_request.receipt, transaction.get_clock_us());
   std::optional<std::vector<Queue>> queues;  // Before this attempt's insertions.
+  bool has_note = false;                     // A rejection note lists the image of a new request.
 
   const wire::ImageIdentifiers& get_image() const { return first_request.origin.identifiers(); }
   Status check_erasure() const { return transaction.get_tombstones().check_image(get_image()); }
@@ -59,6 +61,7 @@ RequestContents create_contents(const NewRequest& request) {
   stored.set_key_digest(request.resend_key.key_digest);
   stored.set_contents_digest(request.resend_key.contents_digest);
   stored.set_instance_digest(request.resend_key.instance_digest);
+  stored.set_order_digest(request.resend_key.order_digest);
   stored.set_rendering(request.resend_key.rendering);
   stored.set_input_digest(compute_input_digest(request.resend_key.instance_digest, request.input));
   stored.set_preview_sample_digest(request.preview_digests.sample_digest);
@@ -192,32 +195,11 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
                     is_result_budget ? "result_limit_mib" : "spool_limit_mib", option_bytes >> 20);
 }
 
-std::vector<std::string> list_study_ids(Transaction& transaction, const wire::ImageIdentifiers& image) {
-  return list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid());
-}
-
-// A damaged note rejects every image that it lists.
-bool is_rejected_image(Transaction& transaction, const wire::ImageIdentifiers& image) {
-  const std::vector<std::optional<wire::Exclusion>> notes = list_rejection_notes(transaction, image);
-  std::vector<RelatedRecord> records;
-  for (const RequestRow& row :
-       notes.empty() ? std::vector<RequestRow>() : load_rows(transaction, list_study_ids(transaction, image))) {
-    records.push_back(convert_to_record(transaction, row));
-  }
-  return std::ranges::any_of(notes,
-                             [&](const auto& note) { return !note || is_rejected_by_note(*note, image, records); });
-}
-
 // `rows` are those of the note's study. The wildcard stands for an unknown list, so it marks no image.
-void mark_rejected_images(Transaction& transaction, wire::Exclusion note, std::span<RequestRow> rows) {
-  note.set_time_us(transaction.get_state().database_time_us());
-  std::vector<RelatedRecord> records;
-  for (const RequestRow& row : rows) {
-    records.push_back(convert_to_record(transaction, row));
-  }
+void mark_rejected_images(Transaction& transaction, const wire::Exclusion& note, std::span<RequestRow> rows) {
   for (RequestRow& row : rows) {
     if (row.stored && std::ranges::count(note.rejected_uids(), row.get_image().sop_instance_uid()) > 0 &&
-        is_rejected_by_note(note, row.get_image(), records)) {
+        is_image_rejected(transaction, row.get_image())) {
       mark_image_outdated(transaction, row);
     }
   }
@@ -248,7 +230,7 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
   SubmissionEvent event = {attempt.create_event(request.resend_key),
                            request.record.priority,
                            !contents.stored.deliveries().empty(),
-                           may_get_report && is_rejected_image(transaction, attempt.get_image()),
+                           is_image_rejected(transaction, attempt.get_image()),
                            may_get_report ? find_replay_cause(transaction, attempt.get_image()) : std::nullopt,
                            may_precede_refusal(attempt, request)};
   for (const wire::Delivery& delivery : contents.stored.deliveries()) {
@@ -271,6 +253,7 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
   }
   contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
   insert_request(transaction, contents, acceptor_token);
+  attempt.has_note |= store_rejected_originals(transaction, attempt.get_image());
   TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
   return Acceptance{std::move(record)};
 }
@@ -281,10 +264,10 @@ Status refuse_image(AdmissionAttempt& attempt, const ModelPart& part, const Erro
   const RefusalEvent event = {attempt.create_event(part.key), !attempt.check_erasure().is_ok()};
   const Decision decision = reconcile_rows(attempt.transaction, event, rows);
   // An exclusion would bring erased identifiers back.
-  if (!decision.status.is_ok() || !event.change_order.is_ok() || event.is_erased ||
-      (!part.request_index && decision.actions.empty())) {
+  if (!decision.status.is_ok() || event.is_erased || (!part.request_index && decision.actions.empty())) {
     return decision.status;
   }
+  TWINFER_RETURN_IF_ERROR(event.change_order);
   wire::Exclusion exclusion;
   exclusion.set_model_name(part.model_name);
   exclusion.set_cause(cause.message);
@@ -330,6 +313,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   std::map<std::shared_ptr<const model::ModelVersion>, std::string> missing_versions;
   std::vector<Result<Acceptance>> results;
   bool has_related_rows = false;
+  std::optional<TombstoneBatch> new_tombstones;  // A new image corrects nothing, so it does not depend on the file.
   const auto attempt_admission = [&](Transaction& transaction) -> Status {
     AdmissionAttempt attempt = {transaction, options_, requests.front(), inputs};
     std::vector<ModelPart> parts = list_parts(transaction, requests, identity);
@@ -358,6 +342,9 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
         TWINFER_RETURN_IF_ERROR(refuse_image(attempt, parts[index], status.get_error(), rows[index]));
       }
     }
+    if (has_related_rows || attempt.has_note) {
+      new_tombstones = transaction.get_tombstones().list_new_tombstones(transaction);
+    }
     return {};
   };
   do {
@@ -370,8 +357,8 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
     TWINFER_RETURN_IF_ERROR(
         database_.run_concurrent(list_lock_subjects(requests.front(), identity), attempt_admission));
   } while (!missing_versions.empty());
-  if (has_related_rows) {  // A new image corrects nothing, so it does not depend on the file.
-    TWINFER_RETURN_IF_ERROR(database_.get_tombstones().sync_outdated_reports());
+  if (new_tombstones) {
+    TWINFER_RETURN_IF_ERROR(database_.get_tombstones().sync_corrections(*new_tombstones));
   }
   return results;
 }
@@ -392,22 +379,24 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
   note.set_cause(std::string(kRejectionNoteCause));
   note.set_is_temporary(false);
   note.set_message_id(receipt ? receipt->message_id : 0);
-  Status status = database_.run_write([&](Transaction& transaction) {
+  TombstoneBatch new_tombstones;
+  TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
     Status order = check_change_order(transaction, image, "", get_message_order(receipt, transaction.get_clock_us()));
-    if (order.is_ok()) {
-      store_exclusion(transaction, note);
-    }
     wire::ImageIdentifiers study;
     study.set_study_instance_uid(image.study_instance_uid());
     record_change(transaction, study, "", note.message_id());
-    std::vector<RequestRow> rows = load_rows(transaction, list_study_ids(transaction, image));
+    std::vector<RequestRow> rows = load_study_rows(transaction, image);
     reconcile_rows(transaction, RejectionNoteEvent(), rows);
     if (order.is_ok()) {
+      note.set_time_us(transaction.get_state().database_time_us());
+      store_exclusion(transaction, note);
+      store_note_tombstones(transaction, note);
       mark_rejected_images(transaction, note, rows);
     }
+    new_tombstones = transaction.get_tombstones().list_new_tombstones(transaction);
     return order;
-  });
-  return status.is_ok() ? database_.get_tombstones().sync_outdated_reports() : status;
+  }));
+  return database_.get_tombstones().sync_corrections(new_tombstones);
 }
 
 Result<std::optional<RequestRecord>> Admission::find_equal_request(const ResendKey& key, Priority priority,

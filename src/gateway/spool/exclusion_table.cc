@@ -20,10 +20,6 @@ std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion
   return transaction.get_key().compute_keyed_digest(text + image.patient_digest());
 }
 
-std::string format_rejected_instance(const wire::ImageIdentifiers& study, std::string_view uid) {
-  return fmt::format("{}\\{}", uid, study.study_instance_uid());
-}
-
 // `row` starts with the id and the record.
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const SqlRow& row) {
   const auto serialized = transaction.get_key().open_value("exclusions", row[0].bytes, row[1].bytes);
@@ -81,10 +77,6 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
     exclusion.set_submission_count(exclusion.submission_count() + previous->submission_count());
     add_earlier_images(*previous, exclusion);
   }
-  for (const std::string& uid : exclusion.rejected_uids()) {
-    index_value(transaction, id, IdentifierKind::kRejectedInstance,
-                format_rejected_instance(exclusion.identifiers(), uid));
-  }
   transaction.execute_statement(
       "INSERT INTO exclusions VALUES (?1, ?2, ?3, ?4) ON CONFLICT (id) DO UPDATE SET time_us = ?3, record = ?4",
       {id, transaction.get_state().exclusion_count(), transaction.get_clock_us(),
@@ -105,24 +97,6 @@ std::vector<std::optional<wire::Exclusion>> load_exclusions(Transaction& transac
     }
   }
   return exclusions;
-}
-
-std::vector<std::optional<wire::Exclusion>> list_rejection_notes(Transaction& transaction,
-                                                                 const wire::ImageIdentifiers& image) {
-  std::vector<std::optional<wire::Exclusion>> notes;
-  if (transaction.get_state().exclusion_count() == 0) {
-    return notes;
-  }
-  const auto compute_digest = [&](std::string_view uid) {
-    return compute_identifier_digest(transaction, IdentifierKind::kRejectedInstance,
-                                     format_rejected_instance(image, uid));
-  };
-  for (const SqlRow& row : transaction.query_rows(
-           "SELECT id, record FROM exclusions WHERE id IN (SELECT id FROM identifiers WHERE digest IN (?1, ?2))",
-           {compute_digest(image.sop_instance_uid()), compute_digest(imaging::kAllInstances)})) {
-    notes.push_back(open_exclusion(transaction, row));
-  }
-  return notes;
 }
 
 std::vector<wire::Exclusion> list_later_exclusions(Transaction& transaction, uint64_t clock_us) {

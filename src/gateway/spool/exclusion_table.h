@@ -1,4 +1,5 @@
-// The table `exclusions`: the images that got no request, by study, model and cause, and the rejection notes.
+// The table `exclusions`: the images that got no request, by study, model and cause. A rejection note has a row too,
+// so that a search finds it. Its effect is in rejection_notes.h.
 #pragma once
 
 #include "gateway/spool/transaction.h"
@@ -15,10 +16,6 @@ bool may_omit_images(const wire::Exclusion& exclusion);
 void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);
 // In the order of `ids`, in one round trip. Absent for a missing one. A damaged one has no field set.
 std::vector<std::optional<wire::Exclusion>> load_exclusions(Transaction& transaction, std::span<const std::string> ids);
-// The notes of the image's study that list it. A list that was too long to be stored has every instance. Absent for a
-// damaged note.
-std::vector<std::optional<wire::Exclusion>> list_rejection_notes(Transaction& transaction,
-                                                                 const wire::ImageIdentifiers& image);
 // Those whose last submission is not before `clock_us`, without damaged ones.
 std::vector<wire::Exclusion> list_later_exclusions(Transaction& transaction, uint64_t clock_us);
 

@@ -11,7 +11,7 @@ enum class IdentifierKind : uint8_t {
   kStudyInstanceUid = 1,
   kAccessionNumber = 2,
   kRequestId = 3,
-  kRejectedInstance = 6,  // Of the exclusion of a rejection note.
+  kRejectedInstance = 6,  // Of the exclusion of a rejection note, before format 6.
   kRecheckMark = 7,
   kInputChecksum = 8  // Of a DICOM request that is not anonymised.
 };

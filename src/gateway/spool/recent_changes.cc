@@ -61,6 +61,13 @@ void forget_old_changes(Transaction& transaction) {
   }
 }
 
+Status check_sender_waits(const Receipt& receipt) {
+  if (receipt.is_abandoned()) {
+    return Error{ErrorCode::kUnavailable, "the client has closed its side of the connection"};
+  }
+  return {};
+}
+
 Status check_change_order(Transaction& transaction, const wire::ImageIdentifiers& image, const std::string& key_digest,
                           const MessageOrder& order) {
   if (!order.receipt_number) {

@@ -16,6 +16,8 @@ void record_change(Transaction& transaction, const wire::ImageIdentifiers& image
                    uint64_t message_id = 0);
 void forget_old_changes(Transaction& transaction);
 
+// kUnavailable if the sender of a command has disconnected, since it may then have sent later commands elsewhere.
+Status check_sender_waits(const Receipt& receipt);
 // kUnavailable, after which a sender that still waits repeats its message, if that is:
 // - abandoned, and the spool has had any erasure or cancellation since its receipt; or
 // - abandoned or delayed, and another message has changed its patient, study, instance or key since its receipt.

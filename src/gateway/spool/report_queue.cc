@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "gateway/spool/recent_changes.h"
+#include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/study_state.h"
 #include "gateway/spool/tombstone_store.h"
@@ -117,7 +118,11 @@ std::optional<LeasedReport> lease_due_report(Transaction& transaction, const Rep
     has_other_reports |= row->reports.size() > 1 && !transaction.is_exclusive();
     if (const auto entry = row->reports.find(filter.destination);
         entry != row->reports.end() && entry->second.lane && entry->second.due_us <= transaction.get_clock_us()) {
-      report = lease_report(transaction, *row, filter.destination);
+      if (is_report_rejected(transaction, *row)) {  // The note has come from another spool or from the tombstone file.
+        apply_report_event(transaction, *row, ReportEvent::kHold);
+      } else {
+        report = lease_report(transaction, *row, filter.destination);
+      }
       save_row(transaction, *row);
     }
   }
@@ -354,7 +359,8 @@ Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
   return count;
 }
 
-Status ReportQueue::drop_report(RequestId id) {
+Status ReportQueue::drop_report(RequestId id, const std::optional<Receipt>& receipt,
+                                const std::function<void()>& log_command) {
   const auto load_image = [&](Transaction& transaction) -> Result<wire::ImageIdentifiers> {
     const std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
     return row && !row->reports.empty() ? Result(row->get_image()) : make_unknown_report_error(id);
@@ -364,10 +370,14 @@ Status ReportQueue::drop_report(RequestId id) {
   TombstoneBatch batch = {create_tombstone(wire::Tombstone::DROPPED_REPORT, id.to_bytes())};
   database_.get_tombstones().append_image_tombstone(wire::Tombstone::CANCELLED_IMAGE, image->patient_id(),
                                                     image->sop_instance_uid(), batch);
-  TWINFER_RETURN_IF_ERROR(database_.get_tombstones().add_tombstones(
-      std::span(&batch, 1), [&](Transaction& transaction, size_t) { image = load_image(transaction); }));
-  TWINFER_RETURN_IF_ERROR(image);  // The report may have been delivered meanwhile.
-  return {};
+  if (log_command) {
+    log_command();
+  }
+  return database_.get_tombstones().add_tombstones(
+      std::span(&batch, 1), nullptr, [&](Transaction& transaction, size_t) -> Status {
+        TWINFER_RETURN_IF_ERROR(load_image(transaction));  // The report may have been delivered meanwhile.
+        return receipt ? check_sender_waits(*receipt) : Status();
+      });
 }
 
 // Other transactions run between the batches, so that leases are renewed.

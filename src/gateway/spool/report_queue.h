@@ -105,7 +105,8 @@ class ReportQueue {
   // for an unknown `id`.
   Result<size_t> retry_reports(std::optional<RequestId> id);
   // Erases the report and its delivery context. The request's outcome stays. kNotFound for an unknown `id`.
-  Status drop_report(RequestId id);
+  Status drop_report(RequestId id, const std::optional<Receipt>& receipt = {},
+                     const std::function<void()>& log_command = nullptr);
   // Drops the undelivered reports of one destination, and returns their number. Leaves no tombstone.
   Result<size_t> drop_destination(const std::string& destination);
 

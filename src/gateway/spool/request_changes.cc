@@ -4,6 +4,7 @@
 
 #include "gateway/rendering/report.h"
 #include "gateway/spool/recent_changes.h"
+#include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -117,14 +118,13 @@ void record_submission(Transaction& transaction, wire::SpooledRequest& stored, c
 }
 
 // The PACS may still confirm the image, so only a tombstone stops the report in a backup that nothing recognises.
-// If this transaction fails, the tombstone holds the report until the sender repeats its message.
 void record_outdated_report(Transaction& transaction, RequestRow& row) {
   if (!row.reports.empty() && row.stored) {
     const uint64_t time_us =
         std::max(uint64_t(transaction.get_state().database_time_us()), row.stored->correction_time_us() + 1);
     row.stored->set_correction_time_us(time_us);
-    transaction.get_tombstones().merge_tombstones(
-        std::array{create_tombstone(wire::Tombstone::OUTDATED_REPORT, row.id, time_us)});
+    transaction.get_tombstones().store_tombstones(
+        transaction, std::array{create_tombstone(wire::Tombstone::OUTDATED_REPORT, row.id, time_us)});
   }
 }
 
@@ -139,7 +139,7 @@ void apply_refusal(Transaction& transaction, RequestRow& row, const RefusalEvent
 
 void apply_tombstone(Transaction& transaction, RequestRow& row, const wire::Tombstone& tombstone, ActionKind kind) {
   if (kind == ActionKind::kHold) {
-    row.stored.value().set_correction_time_us(tombstone.counter());
+    row.stored.value().set_correction_time_us(std::max(tombstone.counter(), tombstone.time_us()));
     return;
   }
   record_change(transaction, row.get_image(), row.stored ? row.stored->key_digest() : "");
@@ -168,6 +168,7 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
   switch (action.kind) {
     case kConfirm:
       record_submission(transaction, row.stored.value(), std::get<SubmissionEvent>(event));
+      row.stored->set_confirmation_time_us(transaction.get_state().database_time_us());
       row.stored->set_is_image_outdated(row.stored->is_image_outdated() &&
                                         std::get<SubmissionEvent>(event).is_rejected);
       break;
@@ -175,6 +176,10 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
       raise_priority(transaction, row, submitted->stored);
       break;
     case kRelease:
+      // Only a release by id reaches these causes. A lower one has not told the administrator of a note.
+      if (std::holds_alternative<ReleaseEvent>(event) && row.get_hold_cause() >= HoldCause::kPossibleCorrection) {
+        release_from_notes(transaction, row);
+      }
       apply_report_event(transaction, row, ReportEvent::kRelease);
       break;
     case kHold:
@@ -316,7 +321,8 @@ RelatedRecord convert_to_record(Transaction& transaction, const RequestRow& row)
           version != nullptr ? version->manifest.name : "",
           row.get_report_state(),
           row.get_hold_cause(),
-          row.reports.empty() ? may_be_replaced : !row.delivery_context};
+          row.reports.empty() ? may_be_replaced : !row.delivery_context,
+          row.event_number <= transaction.get_state().restored_event_count()};
 }
 
 Decision reconcile_rows(Transaction& transaction, const Event& event, std::span<RequestRow> rows,

@@ -235,10 +235,27 @@ std::vector<std::string> convert_to_row_ids(std::span<const RequestId> ids) {
 
 using TombstoneFactory = std::function<void(const FoundRequest&, TombstoneBatch&)>;
 
+// With `selector`, its present matches count besides `ids`.
+Status check_batch_order(Transaction& transaction, const Receipt& receipt, std::span<const std::string> ids,
+                         const std::optional<RequestSelector>& selector) {
+  TWINFER_RETURN_IF_ERROR(check_sender_waits(receipt));
+  SearchResult matches = {.clock_us = transaction.get_clock_us()};
+  if (!receipt.is_delayed(matches.clock_us)) {
+    return {};
+  }
+  add_matches(transaction, ids, {}, matches);
+  if (selector && selector->kind != IdentifierKind::kRequestId) {
+    for (const std::string& value : list_searched_forms(selector->value)) {
+      add_matches(transaction, list_indexed_ids(transaction, selector->kind, value), selector->issuer, matches);
+    }
+  }
+  return matches.check_command_order(receipt);
+}
+
 // Reads each batch again in the transaction that changes it, since a report may have left after the search.
 // `further_batches` follow those of the requests.
-Status change_matches(SpoolDatabase& database, SearchResult& matches, const TombstoneFactory& add_tombstones,
-                      const std::vector<TombstoneBatch>& further_batches = {}) {
+Status change_matches(SpoolDatabase& database, SearchResult& matches, const std::optional<Receipt>& receipt,
+                      const TombstoneFactory& add_tombstones, const std::vector<TombstoneBatch>& further_batches = {}) {
   std::vector<TombstoneBatch> batches((matches.requests.size() + kBatchSize - 1) / kBatchSize);
   std::vector<std::vector<std::string>> batch_ids(batches.size() + further_batches.size());
   for (size_t index = 0; index < matches.requests.size(); ++index) {
@@ -247,9 +264,13 @@ Status change_matches(SpoolDatabase& database, SearchResult& matches, const Tomb
   }
   batches.insert(batches.end(), further_batches.begin(), further_batches.end());
   matches.requests.clear();
-  return database.get_tombstones().add_tombstones(batches, [&](Transaction& transaction, size_t batch_index) {
-    add_matches(transaction, batch_ids[batch_index], {}, matches);
-  });
+  return database.get_tombstones().add_tombstones(
+      batches, [&](Transaction& transaction, size_t index) { add_matches(transaction, batch_ids[index], {}, matches); },
+      [&](Transaction& transaction, size_t index) {
+        return receipt ? check_batch_order(transaction, *receipt, batch_ids[index],
+                                           index == 0 ? matches.selector : std::nullopt)
+                       : Status();
+      });
 }
 
 void append_request_image(SpoolDatabase& database, wire::Tombstone::Kind kind, const FoundRequest& request,
@@ -309,7 +330,8 @@ wire::Tombstone create_selection_erasure(Transaction& transaction, const Request
       create_tombstone(wire::Tombstone::ERASED_SELECTION, compute_selection_id(transaction, digest, selector.issuer),
                        transaction.get_state().database_time_us());
   tombstone.set_cause(digest);
-  return tombstone;
+  tombstone.set_event_count(transaction.get_state().event_count());
+  return bind_selection(tombstone, transaction.get_state().spool_id());
 }
 
 }  // namespace
@@ -335,11 +357,15 @@ Status SearchResult::check_single_patient() const {
   }
   study_uids.erase("");
   // No correction supersedes an exclusion, so that of a rejection note or a skipped image keeps the former patient.
-  for (const auto& [id, exclusion] : exclusions) {
-    const bool may_lack_issuer =
-        exclusion.cause() == kRejectionNoteCause && exclusion.identifiers().issuer_of_patient_id().empty();
-    if (!may_lack_issuer && !study_uids.contains(exclusion.identifiers().study_instance_uid())) {
-      images.push_back(&exclusion.identifiers());
+  for (const bool may_lack_issuer : {false, true}) {
+    for (const auto& [id, exclusion] : exclusions) {
+      const wire::ImageIdentifiers& image = exclusion.identifiers();
+      const auto has_same_id = [&](const auto* other) { return other->patient_id() == image.patient_id(); };
+      if (may_lack_issuer == (exclusion.cause() == kRejectionNoteCause && image.issuer_of_patient_id().empty()) &&
+          !study_uids.contains(image.study_instance_uid()) &&
+          !(may_lack_issuer && !image.patient_id().empty() && std::ranges::any_of(images, has_same_id))) {
+        images.push_back(&image);
+      }
     }
   }
   if (const size_t patient_count = count_patients(images); patient_count > 1) {
@@ -353,18 +379,17 @@ Status SearchResult::check_single_patient() const {
 
 Status SearchResult::check_command_order(const Receipt& receipt) const {
   if (receipt.is_delayed(clock_us) && std::ranges::any_of(requests, [&](const FoundRequest& request) {
-        return request.event_number > receipt.position.event_count;
+        return std::max(request.event_number, request.stored.last_submission_number()) > receipt.position.event_count;
       })) {
-    return Error{
-        ErrorCode::kUnavailable,
-        "a matching scan may have been accepted after this command was sent, so nothing has changed; repeat it"};
+    return Error{ErrorCode::kUnavailable,
+                 "a matching scan may have been accepted after this command was sent; repeat it"};
   }
   return {};
 }
 
 Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector) {
   const bool selects_id = selector.kind == IdentifierKind::kRequestId;
-  SearchResult result;
+  SearchResult result = {.selector = selector};
   for (const std::string& value : selects_id ? std::set{selector.value} : list_searched_forms(selector.value)) {
     std::vector<std::string> ids;
     do {
@@ -416,16 +441,18 @@ Status record_selector_change(SpoolDatabase& database, const RequestSelector& se
   });
 }
 
-Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause) {
+Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause,
+                                     const std::optional<Receipt>& receipt) {
   std::set<RequestId> pending_ids;
-  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, [&](const FoundRequest& request, TombstoneBatch& batch) {
-    const bool may_be_pending = request.is_pending() || request.is_damaged;
-    batch.push_back(create_cancellation(request.id, may_be_pending ? cause.message : ""));
-    append_request_image(database, wire::Tombstone::CANCELLED_IMAGE, request, batch);
-    if (may_be_pending) {
-      pending_ids.insert(request.id);
-    }
-  }));
+  TWINFER_RETURN_IF_ERROR(
+      change_matches(database, matches, receipt, [&](const FoundRequest& request, TombstoneBatch& batch) {
+        const bool may_be_pending = request.is_pending() || request.is_damaged;
+        batch.push_back(create_cancellation(request.id, may_be_pending ? cause.message : ""));
+        append_request_image(database, wire::Tombstone::CANCELLED_IMAGE, request, batch);
+        if (may_be_pending) {
+          pending_ids.insert(request.id);
+        }
+      }));
   TombstoneBatch corrections;  // A request that has ended after the search must keep its outcome in a restored spool.
   for (const FoundRequest& request : matches.requests) {
     if (!request.is_pending() && !request.is_damaged && pending_ids.contains(request.id)) {
@@ -438,7 +465,8 @@ Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult match
   return matches;
 }
 
-Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches) {
+Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches,
+                                    const std::optional<Receipt>& receipt) {
   std::vector<TombstoneBatch> further_batches;
   further_batches.reserve(matches.exclusions.size() + 1);
   for (const auto& [id, exclusion] : matches.exclusions) {
@@ -447,25 +475,28 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   if (!matches.selection_tombstones.empty()) {
     further_batches.push_back(std::exchange(matches.selection_tombstones, {}));
   }
-  // After a failed read, the tombstones must still reach the file.
-  const Result<std::map<RequestId, std::string>> study_digests = compute_study_digests(database, matches);
+  TWINFER_ASSIGN_OR_RETURN(const auto study_digests, compute_study_digests(database, matches));
   const auto add_erasure = [&](const FoundRequest& request, TombstoneBatch& batch) {
     batch.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, request.id.to_bytes()));
     if (request.is_selected) {
       append_request_image(database, wire::Tombstone::ERASED_IMAGE, request, batch);
     }
-    if (study_digests.is_ok() && study_digests->contains(request.id)) {
-      batch.back().set_cause(study_digests->at(request.id));
+    if (study_digests.contains(request.id)) {
+      batch.back().set_cause(study_digests.at(request.id));
     }
   };
   // Oldest first, since a repeated search reaches a superseded request only through its successor.
-  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, add_erasure, further_batches));
+  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, receipt, add_erasure, further_batches));
   TWINFER_RETURN_IF_ERROR(database.erase_stale_copies());
   return matches;
 }
 
 Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selector, SearchResult& erased,
-                         const std::function<void(const SearchResult&)>& observe_matches) {
+                         const std::function<void(const SearchResult&)>& observe_matches,
+                         std::optional<Receipt> receipt) {
+  if (receipt) {  // Each copy has followed the command's own receipt.
+    receipt->position.event_count = UINT64_MAX;
+  }
   TWINFER_ASSIGN_OR_RETURN(SearchResult copies, find_requests(database, selector));
   const auto is_accepted = [&](const wire::ImageIdentifiers& image) {
     return database.get_tombstones().check_image(image).is_ok();
@@ -479,7 +510,7 @@ Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selecto
   }
   copies.selection_tombstones.clear();  // This search has also found new images, which stay.
   observe_matches(copies);
-  TWINFER_ASSIGN_OR_RETURN(copies, erase_requests(database, std::move(copies)));
+  TWINFER_ASSIGN_OR_RETURN(copies, erase_requests(database, std::move(copies), receipt));
   std::ranges::move(copies.requests, std::back_inserter(erased.requests));
   erased.exclusions.merge(copies.exclusions);
   return {};

@@ -30,6 +30,7 @@ struct FoundRequest {
 };
 
 struct SearchResult {
+  std::optional<RequestSelector> selector;
   // Oldest first. Unless a request id is selected, also those that they supersede, which may name a wrong patient.
   std::vector<FoundRequest> requests;
   std::map<std::string, wire::Exclusion> exclusions;  // By id.
@@ -50,7 +51,7 @@ struct SearchResult {
   std::vector<RequestId> list_request_ids() const;
   // kFailedPrecondition if the matches belong to several patients.
   Status check_single_patient() const;
-  // kUnavailable if the command is delayed, and a match was accepted after its receipt.
+  // kUnavailable if the command is delayed, and a match was accepted or sent again after its receipt.
   Status check_command_order(const Receipt& receipt) const;
 };
 
@@ -58,16 +59,20 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
 // Precedes a cancellation or an erasure, which also concerns the scans that are still being received.
 Status record_selector_change(SpoolDatabase& database, const RequestSelector& selector);
 // The next two add tombstones: see TombstoneStore::add_tombstones(). They return `matches` as they were in the
-// transactions that changed them. Fails those that are pending with the message of `cause`, and deletes the undelivered
+// transactions that changed them, each of which checks the order and the sender of `receipt`.
+// Fails those that are pending with the message of `cause`, and deletes the undelivered
 // reports. No failure is reported to the PACS.
-Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause);
+Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause,
+                                     const std::optional<Receipt>& receipt = {});
 // Deletes every row of the requests and exclusions, and refuses the selected ones' images from then on. The outcome of
 // a running request is then discarded.
-Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches);
+Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches,
+                                    const std::optional<Receipt>& receipt = {});
 // Follows erase_requests(), which refuses further copies of its images. Erases those that `selector` matches and that
 // were stored after the search, and adds them to `erased`. If there are any, it first calls `observe_matches`.
 Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selector, SearchResult& erased,
-                         const std::function<void(const SearchResult&)>& observe_matches);
+                         const std::function<void(const SearchResult&)>& observe_matches,
+                         std::optional<Receipt> receipt = {});
 // Those of `ids` that are erased or have expired.
 Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids);
 

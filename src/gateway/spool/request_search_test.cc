@@ -207,6 +207,9 @@ TEST_F(RequestSearchTest, ExclusionInTheStudyOfARequestIsNoSecondPatient) {
   note.set_study_instance_uid("2");
   EXPECT_FALSE(matches.check_single_patient().is_ok());
   matches.exclusions["note"].set_cause(std::string(kRejectionNoteCause));
+  EXPECT_FALSE(matches.check_single_patient().is_ok());
+  note.set_patient_id("right");
+  image.set_issuer_of_patient_id("issuer");
   EXPECT_TRUE(matches.check_single_patient().is_ok());
   note.set_issuer_of_patient_id("other");
   EXPECT_FALSE(matches.check_single_patient().is_ok());

@@ -4,6 +4,7 @@
 #include "gateway/spool/format1_conversion.h"
 #include "gateway/spool/log_origin.h"
 #include "gateway/spool/recent_changes.h"
+#include "gateway/spool/tombstone_conversion.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -55,17 +56,20 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
   TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(creation_permission));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
   TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
+  TWINFER_RETURN_IF_ERROR(convert_to_tombstones(spool->get_database()));
   return spool;
 }
 
 // The column `retention_start_us` only finds a candidate. Its record must confirm the expiry, or it repairs the column.
+// A request with an alert stays until that ends.
 void delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
   const auto now_us = int64_t(transaction.get_clock_us());
   const int64_t limit_us = now_us - int64_t(retention_us);
   const std::vector<std::string> ids = transaction.query_ids(
-      fmt::format("SELECT id FROM requests WHERE retention_start_us < ?1 AND {} ORDER BY retention_start_us LIMIT ?2",
+      fmt::format("SELECT id FROM requests WHERE retention_start_us < ?1 AND (SELECT 1 FROM identifiers WHERE digest = "
+                  "?3 AND identifiers.id = requests.id) IS NULL AND {} ORDER BY retention_start_us LIMIT ?2",
                   transaction.get_claim_condition("requests.id")),
-      {uint64_t(limit_us), kMaxExpiredCountPerPurge});
+      {uint64_t(limit_us), kMaxExpiredCountPerPurge, compute_mark_digest(transaction, RecheckMark::kMisfiled)});
   for (RequestRow& row : load_rows(transaction, ids)) {
     const bool is_unfinished =
         !row.reports.empty() || (row.stored && RequestState(row.stored->state()) == RequestState::kPending);
@@ -79,7 +83,7 @@ void delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
     if (is_unfinished || (row.stored && int64_t(row.stored->retention_start_us()) >= limit_us)) {
       transaction.execute_statement("UPDATE requests SET retention_start_us = NULLIF(?2, 0) WHERE id = ?1",
                                     {row.id, is_unfinished ? 0 : row.stored.value().retention_start_us()});
-    } else {
+    } else if (!row.stored || !has_mark(row.stored->recheck(), RecheckMark::kMisfiled)) {
       delete_row(transaction, row);
     }
   }
@@ -170,13 +174,13 @@ Result<SpoolUsage> Spool::run_maintenance() {
   const Result<bool> is_replicated = database_.run_write([&](Transaction& transaction) -> Result<bool> {
     transaction.renew_leases();
     forget_old_changes(transaction);
+    transaction.get_tombstones().collect_new_tombstones(transaction);
     compact_queues(transaction);
     update_min_due_times(transaction);
     delete_expired_exclusions(transaction, options_.retention);
     return transaction.get_connection().is_replicated();
   });
   database_.update_watermark_file();
-  std::ignore = database_.get_tombstones().update_file();
   TWINFER_RETURN_IF_ERROR(is_replicated);
   std::ignore = database_.continue_erasing_stale_copies();  // An erasure repeats it, and reports its error.
   return database_.run_concurrent({}, [&](Transaction& transaction) -> Result<SpoolUsage> {

@@ -46,8 +46,8 @@ class Spool {
   Result<std::vector<RequestRecord>> list_recent(size_t max_count);
   Result<WorkAssignment> exchange_work(const WorkReport& report);
 
-  // Renews this gateway's leases, deletes expired results, erases deleted rows, and updates the tombstone file. Called
-  // about once a second, by one thread at a time.
+  // Renews this gateway's leases, deletes expired results, and erases deleted rows. Called about once a second, by one
+  // thread at a time.
   Result<SpoolUsage> run_maintenance();
   // Stores the counts of get_statistics(). After an error they are lost, since the commit may have succeeded.
   Status store_statistics() { return add_statistics(database_, statistics_.take_groups()); }

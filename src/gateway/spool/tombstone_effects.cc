@@ -5,19 +5,21 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_changes.h"
-#include "gateway/spool/tombstone_file.h"
+#include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
 namespace {
 
 bool apply_request_tombstone(Transaction& transaction, const wire::Tombstone& tombstone, RequestRow& row,
-                             const ImageObserver& observe_image) {
+                             bool is_command, const ImageObserver& observe_image) {
   if (tombstone.is_imported() && row.stored) {
     observe_image(tombstone.kind() == wire::Tombstone::ERASED_REQUEST ? wire::Tombstone::ERASED_IMAGE
                                                                       : wire::Tombstone::CANCELLED_IMAGE,
                   row.get_image().patient_id(), row.get_image().sop_instance_uid());
   }
-  return !reconcile_rows(transaction, TombstoneEvent{tombstone}, std::span(&row, 1)).actions.empty();
+  const bool is_final = is_command || (tombstone.kind() == wire::Tombstone::ERASED_REQUEST &&
+                                       !transaction.get_tombstones().check_image(row.get_image()).is_ok());
+  return !reconcile_rows(transaction, TombstoneEvent{tombstone, is_final}, std::span(&row, 1)).actions.empty();
 }
 
 bool drop_delivery(Transaction& transaction, const std::string& destination, RequestRow& row) {
@@ -51,9 +53,14 @@ bool names_request(const wire::Tombstone& tombstone) {
 void append_selected_erasures(Transaction& transaction, const wire::Tombstone& selection,
                               std::vector<wire::Tombstone>& erasures) {
   const auto is_selected = [&](const wire::ImageIdentifiers& image) {
-    return selection.id() == compute_selection_id(transaction, selection.cause(), std::nullopt) ||
-           selection.id() ==
-               compute_selection_id(transaction, selection.cause(), normalize_identifier(image.issuer_of_patient_id()));
+    return selection.id().starts_with(compute_selection_id(transaction, selection.cause(), std::nullopt)) ||
+           selection.id().starts_with(compute_selection_id(transaction, selection.cause(),
+                                                           normalize_identifier(image.issuer_of_patient_id())));
+  };
+  // A moved request keeps the acceptance time of its former spool.
+  const auto precedes_search = [&](const RequestRow& row) {
+    return uint64_t(row.stored->acceptance_time_us()) < selection.counter() &&
+           (row.stored->move_id() == 0 || row.event_number <= selection.event_count());
   };
   std::vector<std::string> ids =
       transaction.query_ids("SELECT id FROM identifiers WHERE digest = ?1", {selection.cause()});
@@ -67,8 +74,8 @@ void append_selected_erasures(Transaction& transaction, const wire::Tombstone& s
   // As in a search, the later rounds have the requests that a match supersedes.
   for (bool is_first_round = true; !ids.empty(); is_first_round = false) {
     for (const RequestRow& row : load_rows(transaction, std::exchange(ids, {}))) {
-      if (row.stored && uint64_t(row.stored->acceptance_time_us()) < selection.counter() &&
-          (!is_first_round || is_selected(row.get_image())) && erased_ids.insert(row.id).second) {
+      if (row.stored && precedes_search(row) && (!is_first_round || is_selected(row.get_image())) &&
+          erased_ids.insert(row.id).second) {
         erasures.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, row.id));
         ids.insert(ids.end(), row.stored->superseded_ids().begin(), row.stored->superseded_ids().end());
       }
@@ -82,11 +89,18 @@ std::vector<wire::Tombstone> list_selected_erasures(Transaction& transaction,
                                                     std::span<const wire::Tombstone> tombstones) {
   std::vector<wire::Tombstone> erasures;
   for (const wire::Tombstone& tombstone : tombstones) {
-    if (tombstone.kind() == wire::Tombstone::ERASED_SELECTION) {
+    if (tombstone.kind() == wire::Tombstone::ERASED_SELECTION &&
+        tombstone.spool_id() == transaction.get_state().spool_id()) {
       append_selected_erasures(transaction, tombstone, erasures);
     }
   }
   return erasures;
+}
+
+wire::Tombstone bind_selection(wire::Tombstone selection, uint64_t spool_id) {
+  selection.set_id(fmt::format("{}{:016x}", selection.id(), spool_id));
+  selection.set_spool_id(spool_id);
+  return selection;
 }
 
 std::set<std::string> list_erased_uids(const wire::Exclusion& exclusion) {
@@ -100,7 +114,7 @@ std::set<std::string> list_erased_uids(const wire::Exclusion& exclusion) {
   return uids;
 }
 
-size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
+size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones, bool is_command,
                         const ImageObserver& observe_image) {
   std::multimap<std::string, const wire::Tombstone*> request_tombstones;
   std::set<std::string> request_ids;
@@ -123,7 +137,7 @@ size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombston
       const wire::Tombstone& tombstone = *position->second;
       change_count += size_t(tombstone.kind() == wire::Tombstone::DROPPED_DELIVERY
                                  ? drop_delivery(transaction, tombstone.cause(), row)
-                                 : apply_request_tombstone(transaction, tombstone, row, observe_image));
+                                 : apply_request_tombstone(transaction, tombstone, row, is_command, observe_image));
     }
   }
   const std::vector<std::optional<wire::Exclusion>> exclusions = load_exclusions(transaction, exclusion_ids);

@@ -9,12 +9,15 @@ using ImageObserver =
     std::function<void(wire::Tombstone::Kind kind, const std::string& patient_id, const std::string& sop_instance_uid)>;
 
 // Idempotent. Returns the number of tombstones that have changed a row. Calls `observe_image` with ERASED_IMAGE or
-// CANCELLED_IMAGE for each image in the row of an imported tombstone.
-size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
+// CANCELLED_IMAGE for each image in the row of an imported tombstone. Unless `is_command` holds, a request that a later
+// resend has confirmed stays: see TombstoneEvent.
+size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones, bool is_command,
                         const ImageObserver& observe_image);
 // An ERASED_REQUEST or ERASED_EXCLUSION for each row that an ERASED_SELECTION of `tombstones` covers.
 std::vector<wire::Tombstone> list_selected_erasures(Transaction& transaction,
                                                     std::span<const wire::Tombstone> tombstones);
+// Makes an ERASED_SELECTION apply only to this spool. In another one, its value may select another patient.
+wire::Tombstone bind_selection(wire::Tombstone selection, uint64_t spool_id);
 // In place of a SOP instance UID in a tombstone, it stands for all images that have this patient and study.
 inline std::string get_study_wildcard(const wire::ImageIdentifiers& image) {
   return image.study_instance_uid().empty() ? "*" : image.study_instance_uid();

@@ -1,5 +1,7 @@
 #include "gateway/spool/tombstone_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/file.h"
 #include "model/container.h"
 #include "model/digest.h"
@@ -7,8 +9,9 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr model::Format kTombstoneFormat = {"tombstone file", "TWINTOMB"};
-constexpr std::string_view kTombstoneWriteContext = "cannot write tombstone_file";
+constexpr model::Format kTombstoneFormat = {"tombstone file", "TWINTOMB", 2, 1};
+constexpr std::chrono::seconds kTombstoneWriteTimeout(10);
+constexpr std::chrono::seconds kTombstoneRetryDelay(1);
 
 // The checksum is first, so that a damaged version is not taken for a later one.
 Result<wire::TombstoneList> parse_tombstone_file(std::string_view contents) {
@@ -29,6 +32,22 @@ Result<wire::TombstoneList> parse_tombstone_file(std::string_view contents) {
   return list;
 }
 
+Status write_tombstone_file(const std::filesystem::path& path, const TombstoneMap& tombstones) {
+  wire::TombstoneList list;
+  for (const auto& [key, tombstone] : tombstones) {
+    *list.add_tombstones() = tombstone;
+  }
+  std::string contents = model::encode_header(kTombstoneFormat, "") + list.SerializeAsString();
+  contents += model::view_as_text(model::compute_digest({model::view_as_bytes(contents)}));
+  if (std::error_code error; std::filesystem::is_symlink(path, error)) {  // A rename would replace the link itself.
+    const std::filesystem::path target = std::filesystem::canonical(path, error);
+    return error ? make_error(ErrorCode::kIoFailure, "cannot resolve the symbolic link {}: {}", path.string(),
+                              error.message())
+                 : write_file_durably(target, contents);
+  }
+  return write_file_durably(path, contents);
+}
+
 }  // namespace
 
 wire::Tombstone create_tombstone(wire::Tombstone::Kind kind, const std::string& id, uint64_t counter) {
@@ -46,9 +65,13 @@ wire::Tombstone create_cancellation(RequestId id, const std::string& cause) {
   return tombstone;
 }
 
+bool covers_tombstone(const wire::Tombstone& first, const wire::Tombstone& second) {
+  return std::pair(first.counter(), first.time_us()) >= std::pair(second.counter(), second.time_us());
+}
+
 bool contains_tombstone(const TombstoneMap& tombstones, const wire::Tombstone& tombstone) {
   const auto position = tombstones.find(get_tombstone_key(tombstone));
-  return position != tombstones.end() && position->second.counter() >= tombstone.counter();
+  return position != tombstones.end() && covers_tombstone(position->second, tombstone);
 }
 
 bool merge_tombstone(TombstoneMap& tombstones, const wire::Tombstone& tombstone) {
@@ -71,9 +94,7 @@ std::filesystem::path get_default_tombstone_file(const std::filesystem::path& co
   return base.string() + ".tombstones";
 }
 
-bool is_tombstone_write_error(const Error& error) { return error.message.starts_with(kTombstoneWriteContext); }
-
-Result<std::vector<wire::Tombstone>> TombstoneFile::load_tombstones() {
+Result<std::vector<wire::Tombstone>> TombstoneFile::load_tombstones() const {
   const Result<std::string> contents = read_file(path_, INT32_MAX);
   if (!contents.is_ok()) {
     return add_context(contents.get_error(), "tombstone_file");
@@ -82,54 +103,65 @@ Result<std::vector<wire::Tombstone>> TombstoneFile::load_tombstones() {
   if (!list.is_ok()) {
     return add_context(list.get_error(), "tombstone_file " + path_.string());
   }
-  const std::lock_guard lock(mutex_);
-  for (const wire::Tombstone& tombstone : list->tombstones()) {
-    merge_tombstone(tombstones_, tombstone);
-  }
   return std::vector(list->tombstones().begin(), list->tombstones().end());
 }
 
-Status TombstoneFile::add_tombstones(std::span<const wire::Tombstone> tombstones) {
+uint64_t TombstoneFile::add_tombstones(std::span<const wire::Tombstone> tombstones) {
   const std::lock_guard lock(mutex_);
-  TombstoneMap additions;
-  for (const wire::Tombstone& tombstone : tombstones) {
-    if (!contains_tombstone(tombstones_, tombstone)) {
-      merge_tombstone(additions, tombstone);
-    }
-  }
-  if (is_current_ && additions.empty()) {
-    return {};
-  }
-  const Status status = write_file(additions);
-  is_current_ = status.is_ok();
-  if (!is_current_) {
-    return make_error(ErrorCode::kIoFailure, "{}: {}", kTombstoneWriteContext, status.get_error().message);
-  }
-  for (const auto& [key, tombstone] : additions) {
-    tombstones_[key] = tombstone;
-  }
-  return {};
+  additions_.insert(additions_.end(), tombstones.begin(), tombstones.end());
+  changed_.notify_all();
+  return ++revision_;
 }
 
-Status TombstoneFile::write_file(const TombstoneMap& additions) const {
-  wire::TombstoneList list;
-  for (const auto& [key, tombstone] : tombstones_) {
-    if (!additions.contains(key)) {
-      *list.add_tombstones() = tombstone;
+Status TombstoneFile::wait_for_revision(uint64_t revision) {
+  std::unique_lock lock(mutex_);
+  if (written_revision_ >= revision) {
+    return {};
+  }
+  const uint64_t next_revision = ++revision_;  // An earlier failure says nothing about the volume's present state.
+  changed_.notify_all();
+  // A write that has already stalled delays no further caller.
+  const auto deadline = write_start_time_.value_or(std::chrono::steady_clock::now()) + kTombstoneWriteTimeout;
+  if (!changed_.wait_until(lock, deadline,
+                           [&] { return written_revision_ >= revision || attempted_revision_ >= next_revision; })) {
+    return make_error(ErrorCode::kUnavailable, "cannot write tombstone_file: a write has not ended within {} s",
+                      kTombstoneWriteTimeout.count());
+  }
+  return written_revision_ >= revision ? Status() : write_status_;
+}
+
+void TombstoneFile::run_writer(const std::stop_token& stop_token) {
+  TombstoneMap tombstones;
+  bool has_unwritten_tombstones = false;
+  std::unique_lock lock(mutex_);
+  const auto has_new_revision = [&] { return revision_ > attempted_revision_; };
+  while (changed_.wait_for(lock, stop_token, kTombstoneRetryDelay, has_new_revision) || !stop_token.stop_requested()) {
+    if (!has_new_revision() && !has_unwritten_tombstones) {
+      continue;
     }
+    const uint64_t revision = revision_;
+    const std::vector<wire::Tombstone> additions = std::exchange(additions_, {});
+    write_start_time_ = std::chrono::steady_clock::now();
+    lock.unlock();
+    for (const wire::Tombstone& tombstone : additions) {
+      has_unwritten_tombstones |= merge_tombstone(tombstones, tombstone);
+    }
+    Status status = write_tombstone_file(path_, tombstones);
+    lock.lock();
+    if (status.is_ok()) {
+      written_revision_ = revision;
+      has_unwritten_tombstones = false;
+    } else {
+      status = make_error(ErrorCode::kIoFailure, "cannot write tombstone_file: {}", status.get_error().message);
+    }
+    if (write_status_.is_ok() && !status.is_ok()) {
+      spdlog::error("{}", status.get_error().message);
+    }
+    write_status_ = status;
+    attempted_revision_ = revision;
+    write_start_time_.reset();
+    changed_.notify_all();
   }
-  for (const auto& [key, tombstone] : additions) {
-    *list.add_tombstones() = tombstone;
-  }
-  std::string contents = model::encode_header(kTombstoneFormat, "") + list.SerializeAsString();
-  contents += model::view_as_text(model::compute_digest({model::view_as_bytes(contents)}));
-  if (std::error_code error; std::filesystem::is_symlink(path_, error)) {  // A rename would replace the link itself.
-    const std::filesystem::path target = std::filesystem::canonical(path_, error);
-    return error ? make_error(ErrorCode::kIoFailure, "cannot resolve the symbolic link {}: {}", path_.string(),
-                              error.message())
-                 : write_file_durably(target, contents);
-  }
-  return write_file_durably(path_, contents);
 }
 
 }  // namespace twinfer::gateway

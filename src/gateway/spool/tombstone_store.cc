@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "gateway/core/image_identifiers.h"
 #include "gateway/spool/document_store.h"
+#include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/tombstone_effects.h"
 #include "imaging/eligibility.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr size_t kMergeBatchSize = 256;
 constexpr std::string_view kDigestKeyLabel = "tombstone digest keys";
+constexpr std::string_view kNewTombstoneDocumentKind = "new tombstones";  // A TombstoneList under a random key.
 
 // Sorts like the number.
 std::string format_batch_key(uint64_t number) { return fmt::format("{:020}", number); }
@@ -34,11 +36,29 @@ std::vector<std::span<const wire::Tombstone>> split_into_batches(std::span<const
   return batches;
 }
 
+bool is_correction(const wire::Tombstone& tombstone) {
+  return tombstone.kind() == wire::Tombstone::OUTDATED_REPORT || tombstone.kind() == wire::Tombstone::REJECTION_NOTE ||
+         tombstone.kind() == wire::Tombstone::REJECTED_ORIGINAL;
+}
+
 void remove_covered_tombstone(TombstoneMap& tombstones, const wire::Tombstone& tombstone) {
   const auto position = tombstones.find(get_tombstone_key(tombstone));
-  if (position != tombstones.end() && position->second.counter() <= tombstone.counter()) {
+  if (position != tombstones.end() && covers_tombstone(tombstone, position->second)) {
     tombstones.erase(position);
   }
+}
+
+// Of concurrent transactions, which only a shared database has.
+TombstoneBatch load_new_tombstones(Transaction& transaction) {
+  TombstoneBatch tombstones;
+  if (transaction.get_connection().is_shared()) {
+    for (const auto& [key, value] : DocumentStore::load_documents(transaction, kNewTombstoneDocumentKind, "")) {
+      if (wire::TombstoneList list; list.ParseFromString(value)) {
+        tombstones.insert(tombstones.end(), list.tombstones().begin(), list.tombstones().end());
+      }
+    }
+  }
+  return tombstones;
 }
 
 // From `first_number` on, without the damaged ones.
@@ -99,7 +119,8 @@ TombstoneBatch list_implied_erasures(Transaction& transaction, const TombstoneSt
 
 Status TombstoneStore::open_file(const std::filesystem::path& path,
                                  const std::function<Result<TombstoneBatch>()>& list_initial_tombstones) {
-  Result<TombstoneBatch> tombstones = file_.emplace(path).load_tombstones();
+  auto file = std::make_unique<TombstoneFile>(path);
+  Result<TombstoneBatch> tombstones = file->load_tombstones();
   if (!tombstones.is_ok() && tombstones.get_error().code == ErrorCode::kNotFound) {
     spdlog::info("creating tombstone_file {}", path.string());
     tombstones = list_initial_tombstones();
@@ -113,7 +134,8 @@ Status TombstoneStore::open_file(const std::filesystem::path& path,
     }
   }
   const TombstoneBatch all_tombstones = list_values(merged);
-  TWINFER_RETURN_IF_ERROR(file_->add_tombstones(all_tombstones));
+  TWINFER_RETURN_IF_ERROR(file->wait_for_revision(file->add_tombstones(all_tombstones)));
+  file_ = std::move(file);
   TWINFER_RETURN_IF_ERROR(apply_all_tombstones(all_tombstones));
   merge_tombstones(all_tombstones);
   std::unique_lock lock(mutex_);
@@ -123,59 +145,85 @@ Status TombstoneStore::open_file(const std::filesystem::path& path,
   return may_erase_rows ? database_.erase_stale_copies() : Status();
 }
 
-Status TombstoneStore::add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch) {
-  TombstoneBatch tombstones;
-  for (const TombstoneBatch& batch : batches) {
-    tombstones.insert(tombstones.end(), batch.begin(), batch.end());
+Status TombstoneStore::add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch,
+                                      const BatchCheck& check_batch) {
+  if (file_ != nullptr && !batches.empty()) {
+    TWINFER_RETURN_IF_ERROR(file_->rewrite_file());
   }
-  if (file_ && !tombstones.empty()) {
-    TWINFER_RETURN_IF_ERROR(file_->add_tombstones(tombstones));
-  }
-  Status status;
-  for (size_t index = 0; index < batches.size() && status.is_ok(); ++index) {
-    status = database_.run_write([&](Transaction& transaction) {
+  for (size_t index = 0; index < batches.size(); ++index) {
+    TombstoneBatch batch = batches[index];
+    TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) -> Status {
+      TWINFER_RETURN_IF_ERROR(check_batch ? check_batch(transaction, index) : Status());
       if (observe_batch) {
         observe_batch(transaction, index);
       }
-      apply_batch(transaction, batches[index]);
-      store_batch(transaction, batches[index]);
-      merge_tombstones(batches[index]);  // For the later operations of the same group commit.
-      return Status();
-    });
+      for (wire::Tombstone& tombstone : batch) {
+        tombstone.set_time_us(transaction.get_state().database_time_us());
+      }
+      apply_batch(transaction, batch, /*is_command=*/true);
+      store_tombstones(transaction, batch);
+      return {};
+    }));
+    merge_tombstones(batch);
   }
-  merge_tombstones(tombstones);  // Not earlier, since a transaction would apply them before `observe_batch`.
-  return status.is_ok() ? status : add_context(status.get_error(), "the change takes effect once the spool works");
+  const Status status = wait_for_file(file_revision_);
+  return status.is_ok() ? status : add_context(status.get_error(), "a restore could still undo the change");
 }
 
-Status TombstoneStore::update_file() {
-  if (!file_) {
-    return {};
+void TombstoneStore::store_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones) {
+  if (tombstones.empty()) {
+    return;
   }
-  std::unique_lock lock(mutex_);
-  const TombstoneBatch tombstones = list_values(unwritten_);
-  lock.unlock();
-  Status status = file_->add_tombstones(tombstones);
-  lock.lock();
-  if (!std::exchange(has_file_error_, !status.is_ok()) && !status.is_ok()) {
-    spdlog::error("{}; retrying", status.get_error().message);
+  if (!transaction.is_exclusive()) {
+    wire::TombstoneList list;
+    list.mutable_tombstones()->Assign(tombstones.begin(), tombstones.end());
+    DocumentStore::store_document(transaction, kNewTombstoneDocumentKind,
+                                  RequestId::generate(get_system_random()).to_hex(), list.SerializeAsString());
+    return;
   }
-  if (status.is_ok()) {
-    for (const wire::Tombstone& tombstone : tombstones) {
-      remove_covered_tombstone(unwritten_, tombstone);
-    }
+  store_batch(transaction, tombstones);
+  const std::lock_guard lock(mutex_);
+  for (const wire::Tombstone& tombstone : tombstones) {
+    merge_tombstone(uncommitted_, tombstone);
   }
-  return status;
 }
 
-Status TombstoneStore::sync_outdated_reports() {
+void TombstoneStore::collect_new_tombstones(Transaction& transaction) {
+  TombstoneBatch tombstones = load_new_tombstones(transaction);
+  if (tombstones.empty()) {
+    return;
+  }
   std::unique_lock lock(mutex_);
-  const auto position = unwritten_.lower_bound({wire::Tombstone::OUTDATED_REPORT, ""});
-  const bool is_synced = position == unwritten_.end() || position->first.first != wire::Tombstone::OUTDATED_REPORT;
+  std::erase_if(tombstones, [&](const wire::Tombstone& tombstone) {
+    return contains_tombstone(tombstones_, tombstone) && !unstored_.contains(get_tombstone_key(tombstone));
+  });
   lock.unlock();
-  if (!is_synced && !update_file().is_ok()) {
+  store_tombstones(transaction, tombstones);
+  DocumentStore::remove_documents_before(transaction, kNewTombstoneDocumentKind, "~");
+}
+
+TombstoneBatch TombstoneStore::list_new_tombstones(Transaction& transaction) const {
+  TombstoneBatch tombstones = load_new_tombstones(transaction);
+  const std::lock_guard lock(mutex_);
+  if (transaction.is_exclusive()) {
+    std::ranges::move(list_values(uncommitted_), std::back_inserter(tombstones));
+  }
+  return tombstones;
+}
+
+Status TombstoneStore::sync_corrections(std::span<const wire::Tombstone> new_tombstones) {
+  merge_tombstones(new_tombstones);
+  if (!wait_for_file(correction_revision_).is_ok()) {
     return Error{ErrorCode::kUnavailable, "cannot write a correction to tombstone_file; send the instance again"};
   }
   return {};
+}
+
+Status TombstoneStore::wait_for_file(const uint64_t& revision) {
+  std::unique_lock lock(mutex_);
+  const uint64_t awaited_revision = revision;
+  lock.unlock();
+  return file_ != nullptr ? file_->wait_for_revision(awaited_revision) : Status();
 }
 
 Status TombstoneStore::merge_with_source(TombstoneStore& source) {
@@ -187,7 +235,7 @@ Status TombstoneStore::merge_with_source(TombstoneStore& source) {
   TWINFER_RETURN_IF_ERROR(read_spool());
   source.merge_tombstones(list_tombstones());
   TWINFER_RETURN_IF_ERROR(source.read_spool());
-  std::ignore = source.update_file();
+  std::ignore = source.wait_for_file(source.file_revision_);
   return {};
 }
 
@@ -234,13 +282,46 @@ Status TombstoneStore::check_image(const std::string& patient_id, const std::str
   return {};
 }
 
-Status TombstoneStore::lift_image(const std::string& patient_id, const std::string& sop_instance_uid) {
+Status TombstoneStore::lift_image(const std::string& patient_id, const std::string& sop_instance_uid,
+                                  const std::optional<Receipt>& receipt, const std::function<void()>& log_command) {
   TWINFER_RETURN_IF_ERROR(read_spool());
   if (check_image(patient_id, sop_instance_uid).is_ok()) {
+    TWINFER_RETURN_IF_ERROR(wait_for_file(file_revision_));  // The command may repeat one whose write has failed.
     return Error{ErrorCode::kNotFound, "no erasure refuses the image with this patient_id and sop_instance_uid"};
   }
-  return add_tombstones(
-      std::array{TombstoneBatch{create_image_tombstone(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid)}});
+  const TombstoneBatch batch = {create_image_tombstone(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid)};
+  if (log_command) {
+    log_command();
+  }
+  return add_tombstones(std::span(&batch, 1), nullptr,
+                        [&](Transaction&, size_t) { return receipt ? check_sender_waits(*receipt) : Status(); });
+}
+
+bool TombstoneStore::contains_kind(wire::Tombstone::Kind kind) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(std::array{&tombstones_, &uncommitted_}, [&](const TombstoneMap* tombstones) {
+    const auto position = tombstones->lower_bound({kind, ""});
+    return position != tombstones->end() && position->first.first == kind;
+  });
+}
+
+TombstoneBatch TombstoneStore::find_tombstones(wire::Tombstone::Kind kind, const std::string& id_prefix) const {
+  const std::lock_guard lock(mutex_);
+  TombstoneMap matches;
+  for (const TombstoneMap* tombstones : {&tombstones_, &uncommitted_}) {
+    for (auto position = tombstones->lower_bound({kind, id_prefix});
+         position != tombstones->end() && position->first.first == kind &&
+         position->first.second.starts_with(id_prefix);
+         ++position) {
+      merge_tombstone(matches, position->second);
+    }
+  }
+  return list_values(matches);
+}
+
+std::set<std::string> TombstoneStore::list_digest_keys() const {
+  const std::lock_guard lock(mutex_);
+  return digest_keys_;
 }
 
 // A tombstone stays in `unstored_` until a later transaction reads it, so a rollback loses none.
@@ -249,6 +330,7 @@ void TombstoneStore::synchronize_spool(Transaction& transaction) {
     read_new_batches(transaction);
   }
   std::unique_lock lock(mutex_);
+  uncommitted_.clear();
   const TombstoneBatch tombstones = list_values(unstored_);
   lock.unlock();
   for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
@@ -261,12 +343,12 @@ void TombstoneStore::synchronize_spool(Transaction& transaction) {
 
 bool TombstoneStore::has_unstored_tombstones() const {
   const std::lock_guard lock(mutex_);
-  return !unstored_.empty();
+  return !unstored_.empty() || !uncommitted_.empty();
 }
 
 bool TombstoneStore::is_synchronized(const wire::SpoolState& state) const {
   const std::lock_guard lock(mutex_);
-  return unstored_.empty() && cursor_.state_mark == state.tombstone_mark();
+  return unstored_.empty() && uncommitted_.empty() && cursor_.state_mark == state.tombstone_mark();
 }
 
 Status TombstoneStore::read_spool() {
@@ -288,12 +370,14 @@ void TombstoneStore::read_new_batches(Transaction& transaction) {
   if (!continues_history) {
     unstored_ = tombstones_;
   }
-  for (const wire::StoredTombstones& batch : batches) {
-    for (const wire::Tombstone& tombstone : batch.tombstones()) {
+  TombstoneBatch stored_tombstones;
+  for (wire::StoredTombstones& batch : batches) {
+    for (wire::Tombstone& tombstone : *batch.mutable_tombstones()) {
       remove_covered_tombstone(unstored_, tombstone);
-      insert_tombstone(tombstone);
+      stored_tombstones.push_back(std::move(tombstone));
     }
   }
+  insert_tombstones(stored_tombstones);
 }
 
 // Also for the tombstones that the spool has: a recovery, a move or a conversion may have added their rows since.
@@ -312,10 +396,12 @@ Status TombstoneStore::apply_all_tombstones(std::span<const wire::Tombstone> tom
   return database_.erase_stale_copies();
 }
 
-size_t TombstoneStore::apply_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones) {
+size_t TombstoneStore::apply_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
+                                   bool is_command) {
   TombstoneBatch images;
   const size_t change_count = apply_tombstones(
-      transaction, tombstones, [&](wire::Tombstone::Kind kind, const std::string& patient_id, const std::string& uid) {
+      transaction, tombstones, is_command,
+      [&](wire::Tombstone::Kind kind, const std::string& patient_id, const std::string& uid) {
         if (!uid.empty() && find_image_counter(kind, patient_id, uid) == 0) {
           // The lowest counter, since every lift is later than the import.
           images.push_back(create_tombstone(kind, compute_image_digest(digest_key_, patient_id, uid), 1));
@@ -342,19 +428,14 @@ void TombstoneStore::store_batch(Transaction& transaction, std::span<const wire:
 
 void TombstoneStore::merge_tombstones(std::span<const wire::Tombstone> tombstones) {
   const std::lock_guard lock(mutex_);
-  for (const wire::Tombstone& tombstone : tombstones) {
-    if (insert_tombstone(tombstone)) {
-      merge_tombstone(unstored_, tombstone);
-    }
+  for (const wire::Tombstone& tombstone : insert_tombstones(tombstones)) {
+    merge_tombstone(unstored_, tombstone);
   }
 }
 
 void TombstoneStore::merge_digest_keys(const TombstoneStore& other) {
-  std::unique_lock lock(other.mutex_);
-  const std::set<std::string> digest_keys = other.digest_keys_;
-  lock.unlock();
   const SpoolKey& spool_key = database_.get_key();
-  for (const std::string& digest_key : digest_keys) {
+  for (const std::string& digest_key : other.list_digest_keys()) {
     wire::Tombstone tombstone =
         create_tombstone(wire::Tombstone::DIGEST_KEY, spool_key.compute_keyed_digest(digest_key));
     tombstone.set_sealed_key(spool_key.seal_value(kDigestKeyLabel, tombstone.id(), digest_key));
@@ -362,17 +443,24 @@ void TombstoneStore::merge_digest_keys(const TombstoneStore& other) {
   }
 }
 
-bool TombstoneStore::insert_tombstone(const wire::Tombstone& tombstone) {
-  if (!merge_tombstone(tombstones_, tombstone)) {
-    return false;
-  }
-  merge_tombstone(unwritten_, tombstone);
-  if (tombstone.kind() == wire::Tombstone::DIGEST_KEY) {
-    if (const auto key = database_.get_key().open_value(kDigestKeyLabel, tombstone.id(), tombstone.sealed_key())) {
-      digest_keys_.insert(*key);
+TombstoneBatch TombstoneStore::insert_tombstones(std::span<const wire::Tombstone> tombstones) {
+  TombstoneBatch additions;
+  for (const wire::Tombstone& tombstone : tombstones) {
+    if (!merge_tombstone(tombstones_, tombstone)) {
+      continue;
+    }
+    additions.push_back(tombstone);
+    if (tombstone.kind() == wire::Tombstone::DIGEST_KEY) {
+      if (const auto key = database_.get_key().open_value(kDigestKeyLabel, tombstone.id(), tombstone.sealed_key())) {
+        digest_keys_.insert(*key);
+      }
     }
   }
-  return true;
+  if (file_ != nullptr && !additions.empty()) {
+    file_revision_ = file_->add_tombstones(additions);
+    correction_revision_ = std::ranges::any_of(additions, is_correction) ? file_revision_ : correction_revision_;
+  }
+  return additions;
 }
 
 TombstoneBatch TombstoneStore::list_tombstones() const {
@@ -382,18 +470,17 @@ TombstoneBatch TombstoneStore::list_tombstones() const {
 
 uint64_t TombstoneStore::find_image_counter(wire::Tombstone::Kind kind, const std::string& patient_id,
                                             const std::string& sop_instance_uid) const {
-  std::unique_lock lock(mutex_);
-  if (tombstones_.empty() || sop_instance_uid.empty()) {
+  if (sop_instance_uid.empty() || !contains_kind(kind)) {
     return 0;
   }
-  lock.unlock();
   const std::set<std::string> patient_ids = list_stored_forms(patient_id);
-  lock.lock();
   uint64_t counter = 0;
-  for (const std::string& digest_key : digest_keys_) {
+  for (const std::string& digest_key : list_digest_keys()) {
     for (const std::string& form : patient_ids) {
-      const auto position = tombstones_.find({kind, compute_image_digest(digest_key, form, sop_instance_uid)});
-      counter = position == tombstones_.end() ? counter : std::max(counter, position->second.counter());
+      for (const wire::Tombstone& tombstone :
+           find_tombstones(kind, compute_image_digest(digest_key, form, sop_instance_uid))) {
+        counter = std::max(counter, tombstone.counter());
+      }
     }
   }
   return counter;

@@ -1,4 +1,5 @@
-// The erasures, cancellations, drops and outdated reports, as a set that only grows. See journal/tombstones.md.
+// The erasures, cancellations, drops, outdated reports and rejection notes, as a set that only grows. See
+// journal/tombstones.md.
 //
 // The spool has it in the table `documents`, and each gateway in its file. Every transaction first applies and stores
 // the tombstones that the spool lacks, so no operation sees a row that they cover, and nothing recognises a restore.
@@ -15,6 +16,7 @@ using TombstoneBatch = std::vector<wire::Tombstone>;
 class TombstoneStore {
  public:
   using BatchObserver = std::function<void(Transaction&, size_t batch_index)>;
+  using BatchCheck = std::function<Status(Transaction&, size_t batch_index)>;
 
   explicit TombstoneStore(SpoolDatabase& database) : database_(database) {}
 
@@ -22,15 +24,21 @@ class TombstoneStore {
   // with `list_initial_tombstones()`. Precedes concurrent calls. Without this call, only the spool has tombstones.
   Status open_file(const std::filesystem::path& path,
                    const std::function<Result<TombstoneBatch>()>& list_initial_tombstones);
-  // Writes the file, and then applies and stores each batch in one transaction, which first calls `observe_batch`.
-  // Unless is_tombstone_write_error() holds, the tombstones also take effect after an error.
-  Status add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch = nullptr);
-  // Makes the next transaction apply and store those that are new, and update_file() write them. Does not block.
-  void merge_tombstones(std::span<const wire::Tombstone> tombstones);
-  // Copies to the file what other gateways have added. Logs a failure once.
-  Status update_file();
-  // Precedes the confirmation of a correction. kUnavailable unless the file has every OUTDATED_REPORT.
-  Status sync_outdated_reports();
+  // For a command. Changes nothing if the file cannot be written. Applies and stores each batch in one transaction,
+  // which first calls `check_batch`, whose error ends the command, and `observe_batch`. Then waits for the file.
+  // After an error, any of the batches may have taken effect.
+  Status add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch = nullptr,
+                        const BatchCheck& check_batch = nullptr);
+  // For tombstones whose effects the caller applies in the same transaction. They are stored only if that commits.
+  // A concurrent transaction cannot number a batch, so it leaves a document for collect_new_tombstones().
+  void store_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones);
+  // Requires an exclusive transaction.
+  void collect_new_tombstones(Transaction& transaction);
+  // Those that the spool will have after `transaction`, and that this store may lack.
+  TombstoneBatch list_new_tombstones(Transaction& transaction) const;
+  // Precedes the confirmation of a correction, of a note, or of their repetition. `new_tombstones` are those of its
+  // committed transaction. kUnavailable unless the file has every tombstone of a correction or note.
+  Status sync_corrections(std::span<const wire::Tombstone> new_tombstones);
   // Precedes a move of `source`'s rows into this spool. Afterwards each spool has applied the tombstones of both.
   Status merge_with_source(TombstoneStore& source);
 
@@ -47,8 +55,19 @@ class TombstoneStore {
   Status check_image(const wire::ImageIdentifiers& image) const;
   // The same for one UID or wildcard.
   Status check_image(const std::string& patient_id, const std::string& sop_instance_uid) const;
-  // Accepts an erased image again. kNotFound if it is not refused.
-  Status lift_image(const std::string& patient_id, const std::string& sop_instance_uid);
+  // Accepts an erased image again. kNotFound if it is not refused. Otherwise `log_command` precedes the change.
+  Status lift_image(const std::string& patient_id, const std::string& sop_instance_uid,
+                    const std::optional<Receipt>& receipt = {}, const std::function<void()>& log_command = nullptr);
+
+  // The next five do not block. Call the first three within a transaction.
+  bool is_request_erased(const std::string& id) const {
+    return !find_tombstones(wire::Tombstone::ERASED_REQUEST, id).empty();
+  }
+  bool contains_kind(wire::Tombstone::Kind kind) const;
+  TombstoneBatch find_tombstones(wire::Tombstone::Kind kind, const std::string& id_prefix) const;
+  const std::string& get_digest_key() const { return digest_key_; }
+  // Also those of the other spools of a move.
+  std::set<std::string> list_digest_keys() const;
 
   // For SpoolDatabase. The first step of each exclusive transaction.
   void synchronize_spool(Transaction& transaction);
@@ -69,12 +88,16 @@ class TombstoneStore {
   void read_new_batches(Transaction& transaction);
   Status apply_all_tombstones(std::span<const wire::Tombstone> tombstones);
   // See apply_tombstones(). Also adds the images' tombstones that follow from imported ones.
-  size_t apply_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones);
+  size_t apply_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones, bool is_command = false);
   void store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones);
+  // Makes the next transaction apply and store those that are new, and starts to write them to the file.
+  void merge_tombstones(std::span<const wire::Tombstone> tombstones);
+  // Waits until the file has `revision`, which is a member.
+  Status wait_for_file(const uint64_t& revision);
   // Adds a DIGEST_KEY for each key of `other`.
   void merge_digest_keys(const TombstoneStore& other);
-  // Requires `mutex_`. Returns whether `tombstones_` has changed.
-  bool insert_tombstone(const wire::Tombstone& tombstone);
+  // Requires `mutex_`. Returns those that are new, and passes them to the file.
+  TombstoneBatch insert_tombstones(std::span<const wire::Tombstone> tombstones);
   TombstoneBatch list_tombstones() const;
   // The highest one of that kind, or 0.
   uint64_t find_image_counter(wire::Tombstone::Kind kind, const std::string& patient_id,
@@ -82,14 +105,16 @@ class TombstoneStore {
 
   SpoolDatabase& database_;
   const std::string digest_key_ = database_.get_key().compute_keyed_digest("tombstone digests");
-  std::optional<TombstoneFile> file_;
+  std::unique_ptr<TombstoneFile> file_;
   Cursor cursor_;  // Written only in exclusive transactions, under `mutex_`.
 
   mutable std::mutex mutex_;
   TombstoneMap tombstones_;
-  TombstoneMap unstored_;   // Not yet read from the spool.
-  TombstoneMap unwritten_;  // Not yet known to be in the file.
-  bool has_file_error_ = false;
+  TombstoneMap unstored_;     // Not yet read from the spool.
+  TombstoneMap uncommitted_;  // Of the last exclusive transaction, which may still run or may have failed.
+  // The file's revisions that have all of `tombstones_`, and those of corrections and notes.
+  uint64_t file_revision_ = 0;
+  uint64_t correction_revision_ = 0;
   std::set<std::string> digest_keys_ = {digest_key_};  // Also those that a DIGEST_KEY has for this spool.
 };
 

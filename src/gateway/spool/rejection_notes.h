@@ -1,0 +1,28 @@
+// The rejection notes, as tombstones: no count, time, erasure, restore or move removes one.
+//
+// A note rejects each image that it lists in its study, unless the image is the correction: it has another patient, and
+// the note's patient had the image first. See docs/reference/corrections.md.
+#pragma once
+
+#include "gateway/spool/request_rows.h"
+
+namespace twinfer::gateway {
+
+// Of every request in the study of `image`.
+std::vector<RequestRow> load_study_rows(Transaction& transaction, const wire::ImageIdentifiers& image);
+
+// `note` has its time. Requires an exclusive transaction.
+void store_note_tombstones(Transaction& transaction, const wire::Exclusion& note);
+// For a damaged exclusion from before format 6. If it was a note, its listed images are rejected under every patient.
+void store_damaged_note_tombstones(Transaction& transaction, const std::string& exclusion_id);
+// Follows the insertion of a request for `image`. Records which patient had the image first, since the requests that
+// show this expire. Returns whether a note lists the image.
+bool store_rejected_originals(Transaction& transaction, const wire::ImageIdentifiers& image);
+
+bool is_image_rejected(Transaction& transaction, const wire::ImageIdentifiers& image);
+// The same for a request, without the notes from which it is released.
+bool is_report_rejected(Transaction& transaction, const RequestRow& row);
+// Releases only this request, and only from the present notes. The caller saves `row`.
+void release_from_notes(Transaction& transaction, RequestRow& row);
+
+}  // namespace twinfer::gateway
