@@ -32,6 +32,25 @@ def list_observations(message):
     }
 
 
+def get_field(message, segment_name, position):
+    """Returns the field as it was sent, with its components and escape sequences."""
+    segment = message.segment(segment_name)
+    return str(segment[position]) if position < len(segment) else ""
+
+
+def get_priority(message):
+    """Returns S, or a lower bound such as >=R. Fails if a field states any other priority."""
+    has_timing = any(str(segment[0]) == "TQ1" for segment in message)
+    fields = (get_field(message, "OBR", 5), get_field(message, "OBR", 27), has_timing and message["TQ1.F9"])
+    minimum = list_observations(message).get("min-priority")
+    assert fields == (("", "", False) if minimum else ("S", "^^^^^S", "S"))
+    return f">={minimum[0]}" if minimum else "S"
+
+
+def is_retraction(message):
+    return any(str(segment[11]) == "W" for segment in message.segments("OBX"))
+
+
 def validate_message(message):
     assert parse_message(str(message), validation_level=VALIDATION_LEVEL.STRICT).validate()
 
@@ -53,11 +72,19 @@ class Hl7Receiver:
     async def serve_connection(self, reader, writer):
         with contextlib.suppress(asyncio.IncompleteReadError, OSError), contextlib.closing(writer):
             while True:
-                self.messages.append(message := await reader.readmessage())
+                message = await reader.readmessage()
+                self.last_connection = asyncio.get_running_loop(), writer
+                self.messages.append(message)
                 writer.write(await asyncio.to_thread(self.create_response, message))
                 await writer.drain()
                 if self.closes_connections:
                     return
+
+    def write_to_last_connection(self, response):
+        """Returns False if the connection of the last message has ended."""
+        loop, writer = self.last_connection
+        loop.call_soon_threadsafe(writer.write, response)
+        return not writer.is_closing()
 
     @contextlib.contextmanager
     def run_server(self):
@@ -82,6 +109,9 @@ class Hl7Receiver:
 
     def find_messages(self, scan):
         return [item for item in list(self.messages) if list_observations(item)["121112"][0] == scan.SOPInstanceUID]
+
+    def find_retractions(self, scan):
+        return list(filter(is_retraction, self.find_messages(scan)))
 
     def wait_for_message(self, scan, count=1):
         """Returns the last of `count` messages for the image."""

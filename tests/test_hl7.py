@@ -11,7 +11,15 @@ from conftest import wait_until
 from gateway_client import Gateway, create_certificate
 from harness.dicom_files import encode_dataset
 from harness.dicom_peers import Orthanc, parse_content, parse_report
-from hl7_receiver import Hl7Receiver, format_acknowledgement, get_control_id, list_observations, validate_message
+from hl7_receiver import (
+    Hl7Receiver,
+    format_acknowledgement,
+    get_control_id,
+    get_field,
+    get_priority,
+    list_observations,
+    validate_message,
+)
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import Dataset, uid
 from small_models import compile_linear_model
@@ -139,8 +147,8 @@ def test_priority_is_the_highest_one_of_the_study_so_far(gateway, receiver, mode
     for scan in [*scans, create_scan(negative_seed)]:
         gateway.store_scans([scan])
         message = receiver.wait_for_message(scan)
-        rows.append((message["OBR.F5"], message["TQ1.F9"], list_observations(message)["36118008"][1]))
-    assert rows == [("R", "R", "NEG"), ("S", "S", "POS"), ("S", "S", "NEG"), ("R", "R", "NEG")]
+        rows.append((get_priority(message), list_observations(message)["36118008"][1]))
+    assert rows == [(">=R", "NEG"), ("S", "POS"), ("S", "NEG"), (">=R", "NEG")]
 
 
 def test_image_that_the_pacs_lacks_gets_no_message_and_raises_no_priority(gateway, receiver, model):
@@ -153,7 +161,7 @@ def test_image_that_the_pacs_lacks_gets_no_message_and_raises_no_priority(gatewa
         gateway.pacs.index.receives_sent_images = True
     wait_until(lambda: "does not have the image" in get_states(gateway, positive)["hl7"]["cause"], 120)
     gateway.store_scans([negative])
-    assert receiver.wait_for_message(negative)["OBR.F5"] == "R"
+    assert get_priority(receiver.wait_for_message(negative)) == ">=R"
     assert receiver.find_messages(positive) == []
     gateway.pacs.index.add_instances(positive)
     gateway.send_request("/v1/reports/retry", b"")
@@ -184,6 +192,13 @@ def test_message_has_the_name_that_the_pacs_has_now(gateway, stopped_receiver):
 WRONG_RESPONSES = {
     "answered with AE and the error code 207": lambda control_id: format_acknowledgement(
         control_id, "AE", "ERR|||207^Testpatient is unknown|E"
+    ),
+    # HL7 2.3 and 2.4 have the code in ERR-1 or MSA-6.
+    "answered with AE and the error code 204": lambda control_id: format_acknowledgement(
+        control_id, "AE", "ERR|OBR^1^3^204&Testpatient is unknown&HL70357"
+    ),
+    "answered with AR and the error code 206": lambda control_id: format_acknowledgement(
+        f"{control_id}|Testpatient is locked|||206^Locked^HL70357", "AR"
     ),
     "answered with CR": lambda control_id: format_acknowledgement(control_id, "CR"),
     "another message's control ID": lambda control_id: format_acknowledgement(control_id[:-1]),
@@ -228,6 +243,31 @@ def test_backlog_reaches_a_receiver_with_an_unusual_habit(gateway, stopped_recei
         for scan in scans:
             wait_for_status(gateway, scan, "hl7", "delivered")
     assert not [cause for scan in scans if "control ID" in (cause := get_states(gateway, scan)["hl7"]["cause"])]
+
+
+@pytest.mark.parametrize("occasion", ["at once", "while idle", "with the next message"])
+def test_refusal_after_the_commit_is_listed_and_a_resend_gets_another_message(gateway, receiver, occasion):
+    scan, refusals = create_scan(), []
+
+    def commit_and_refuse(message):
+        refusals.append(format_acknowledgement(get_control_id(message), "AE", "ERR|||204^Testpatient is unknown|E"))
+        return format_acknowledgement(get_control_id(message), "CA") + (refusals[0] if occasion == "at once" else b"")
+
+    refusal_count = gateway.get_metric("hl7_late_refusals_total")
+    receiver.create_response = commit_and_refuse
+    gateway.store_scans([scan])
+    if occasion != "at once":
+        wait_for_status(gateway, scan, "hl7", "delivered")
+        if occasion == "with the next message" or not receiver.write_to_last_connection(refusals[0]):
+            receiver.create_response = lambda message: refusals[0] + receiver.accept_message(message)
+            gateway.store_scans([create_scan()])
+    wait_for_status(gateway, scan, "hl7", "dropped")
+    assert "AE and the error code 204" in get_states(gateway, scan)["hl7"]["cause"]
+    assert gateway.get_metric("hl7_late_refusals_total") == refusal_count + 1
+    assert "Testpatient" not in read_log(gateway)
+    receiver.create_response = receiver.accept_message
+    gateway.store_scans([scan])
+    assert len({get_control_id(receiver.wait_for_message(scan, count)) for count in (1, 2)}) == 2
 
 
 def test_refusing_pacs_delays_no_message(gateway, receiver):
@@ -355,7 +395,7 @@ def test_tls_verifies_the_receiver_and_a_failure_gets_a_message(run_twinfer, sta
             message = receiver.wait_for_message(scan)
     validate_message(message)
     assert list_observations(message)["121106"][0].startswith("The image was not scored")
-    assert (message["OBR.F5"], message["OBR.F25"]) == ("R", "P")
+    assert (get_priority(message), message["OBR.F25"]) == (">=R", "P")
     assert LABEL not in list_observations(message)
 
 
@@ -371,3 +411,42 @@ def test_observation_time_has_the_offset_of_the_acquisition(gateway, receiver, a
     scan = create_scan(**attributes)
     gateway.store_scans([scan])
     assert receiver.wait_for_message(scan)["OBR.F7"] == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "uid_type", "expected_patient", "expected_order"),
+    [
+        ("", "ISO", "4711^^^&2.25.1&ISO", "A1^^2.25.2^ISO"),
+        ("E&W", "X500", "4711^^^E\\T\\W&2.25.1&x500", "A1^E\\T\\W^2.25.2^x500"),
+    ],
+)
+def test_issuers_have_their_universal_ids(gateway, receiver, name, uid_type, expected_patient, expected_order):
+    scan = create_scan(
+        PatientID="4711",
+        IssuerOfPatientID=name,
+        IssuerOfPatientIDQualifiersSequence=[create_item(UniversalEntityID="2.25.1", UniversalEntityIDType=uid_type)],
+        AccessionNumber="A1",
+        IssuerOfAccessionNumberSequence=[
+            create_item(LocalNamespaceEntityID=name, UniversalEntityID="2.25.2", UniversalEntityIDType=uid_type)
+        ],
+    )
+    gateway.store_scans([scan])
+    validate_message(message := receiver.wait_for_message(scan))
+    assert (get_field(message, "PID", 3), get_field(message, "OBR", 3)) == (expected_patient, expected_order)
+
+
+def test_header_has_designators_and_gives_a_local_time_no_offset(
+    run_twinfer, start_cluster, tmp_path, model, monkeypatch
+):
+    monkeypatch.setenv("TZ", "EST5")
+    receiver, scan = Hl7Receiver(), create_scan(AcquisitionDateTime="20250715100000")
+    facility = "NORTH^2.25.4711.4711.4711.4711^ISO"
+    settings = [*list_settings(receiver, model[1]), f'hl7.sending_facility="{facility}"']
+    with (
+        receiver.run_server(),
+        start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model[0]) as gateway,
+    ):
+        gateway.store_scans([scan])
+        validate_message(message := receiver.wait_for_message(scan))
+    assert get_field(message, "MSH", 4) == facility
+    assert (message["OBR.F7"], message["OBR.F22"]) == ("20250715100000", message["MSH.F7"] + "-0500")

@@ -1,19 +1,16 @@
-"""A message's priority counts only results that the PACS confirms, and is absent if an unknown one may be higher."""
+"""An HL7 message can only raise a priority, follows its study's earlier ones, and is retracted if it is wrong."""
 
-import datetime
+import threading
 
 import pytest
 from conftest import edit_file, wait_until
-from gateway_client import Gateway
-from harness.dicom_peers import Orthanc
-from hl7_receiver import Hl7Receiver, list_observations, validate_message
+from hl7_receiver import Hl7Receiver, get_control_id, get_field, get_priority, list_observations, validate_message
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
-from spool_operations import SKIPPED, end_restore, refuse_all_reports, run_spool_command, send_scan, set_database_url
-from test_gateway_corrections import create_note, run_command, send_note
+from spool_operations import end_restore, refuse_all_reports
+from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
-from test_hl7 import list_settings, model, wait_for_status
-from test_orthanc_corrections import Site as OrthancSite
+from test_hl7 import LABEL, list_settings, model, wait_for_status
 from test_spool_disk import stop_gateway
 from test_spool_restore import back_up_spool, restore_spool
 
@@ -35,51 +32,46 @@ class Site:
         requests = run_command(self.gateway, "find", study_instance_uid=scan.StudyInstanceUID)
         return [request for request in requests if request["sop_instance_uid"] == scan.SOPInstanceUID][-1]
 
-    def read_priority(self, scan):
-        """Returns the priority of the image's last request, with >= before a minimum, once it is delivered."""
-        wait_until(
-            lambda: {state["status"] for state in self.find_request(scan)["destinations"].values()} == {"delivered"},
-            120,
-        )
-        validate_message(message := self.receiver.find_messages(scan)[-1])
-        segments = {str(segment[0]): str(segment).split("|") + [""] * 27 for segment in message}
-        if minimum := list_observations(message).get("min-priority"):
-            assert (segments["OBR"][5], segments["OBR"][27], "TQ1" in segments) == ("", "", False)
-            return f">={minimum[0]}"
-        assert segments["OBR"][5] == segments["OBR"][27][-1] == segments["TQ1"][9][0]
-        return segments["OBR"][5]
+    def read_message(self, scan):
+        """Returns that of the image's last request, once it is delivered."""
+        wait_until(lambda: self.find_request(scan)["destinations"]["hl7"]["status"] == "delivered", 120)
+        control_id = self.find_request(scan)["request_id"][:20]
+        message = [item for item in self.receiver.find_messages(scan) if get_control_id(item) == control_id][-1]
+        validate_message(message)
+        return message
 
     def send_image(self, scan):
+        """Returns the priority of its message."""
         self.gateway.store_scans([scan])
-        return self.read_priority(scan)
+        return get_priority(self.read_message(scan))
 
     def send_retake(self, **attributes):
         return self.send_image(self.create_image("negative", **attributes))
 
-    def send_first_image(self):
-        """Returns a positive one, once the recheck after its delivery has found it. The next is due in 10 minutes."""
-
-        def count_study_queries():  # The report, the message and the recheck each end with one.
-            queries = [query for query in self.index.queries[:] if query.StudyInstanceUID == self.study_uid]
-            return sum("PatientName" in query and "AccessionNumber" in query for query in queries)
-
-        scan = self.create_image("positive")
-        assert self.send_image(scan) == "S"
-        wait_until(lambda: count_study_queries() >= 3, 120)
+    def send_first_image(self, **attributes):
+        assert self.send_image(scan := self.create_image("positive", **attributes)) == "S"
         return scan
 
-    def lose_result(self, scan):
-        """Restores a backup that precedes the STAT message of `scan`."""
-        backup_directory = back_up_spool(self.gateway)
+    def restart_gateway(self, pattern, replacement):
+        stop_gateway(self.gateway)
+        edit_file(self.gateway.config_file, pattern, replacement)
         self.gateway.cluster.restart_node("gateway0")
-        assert self.send_image(scan) == "S"
-        restore_spool(self.gateway, backup_directory)
-        end_restore(self.gateway)
+
+    def queue_image(self, scan):
+        """Its message waits until the PACS has the image."""
+        self.index.receives_sent_images = False
+        self.gateway.store_scans([scan])
+        self.index.receives_sent_images = True
+
+    def release_image(self, scan):
+        self.index.add_instances(scan)
+        self.gateway.send_request("/v1/reports/retry", method="POST")
+        return self.read_message(scan)
 
 
 def run_site(run_twinfer, start_cluster, directory, model):
     receiver = Hl7Receiver()
-    settings = [*list_settings(receiver, model[1]), "dicom.reports.overlays=true"]
+    settings = [*list_settings(receiver, model[1]), "hl7.max_connection_count=4", "dicom.reports.recheck_interval_s=1"]
     with (
         receiver.run_server(),
         start_reporting_gateway(run_twinfer, start_cluster, directory, settings, model=model[0]) as gateway,
@@ -97,8 +89,8 @@ def site(shared_peers, model):
     """Its spool is never restored."""
     site = Site(*shared_peers, model)
     yield site
-    site.index.obeys_rejection_notes, site.index.receives_sent_images = False, True
     site.index.select_query_status = site.gateway.pacs.select_status = lambda _: SUCCESS
+    site.receiver.create_response = site.receiver.accept_message
 
 
 @pytest.fixture
@@ -107,65 +99,35 @@ def private_site(run_twinfer, start_cluster, tmp_path, model):
         yield Site(*peers, model)
 
 
-@pytest.mark.parametrize(
-    ("change", "expected_priority"),
-    [
-        ({"ViewPosition": "LL"}, "R"),
-        ({"ViewPosition": "SWIMMERS"}, "R"),
-        ({"StudyInstanceUID": "2.25.1"}, "R"),
-        ({"SOPInstanceUID": "2.25.2"}, "R"),
-        ({"ViewPosition": "AP"}, "S"),
-        ({"SeriesInstanceUID": "2.25.3"}, "S"),
-    ],
-    ids=str,
-)
-def test_priority_follows_a_change_that_only_the_pacs_has(site, change, expected_priority):
+def test_stat_is_repeated_only_for_its_patient_and_order(site):
+    site.send_first_image(AccessionNumber="A1")
+    assert site.send_retake(AccessionNumber="A1") == "S"
+    site.index.move_study(site.study_uid, AccessionNumber="A2")
+    assert site.send_retake(AccessionNumber="A2") == ">=R"
+    site.index.move_study(site.study_uid, PatientID="MERGED", AccessionNumber="A1")
+    assert site.send_retake(PatientID="MERGED", AccessionNumber="A1") == ">=R"
+
+
+def test_correction_states_no_lower_priority(site):
     positive = site.send_first_image()
-    site.index.replace_instance(positive, change_scan(positive, **change))
-    assert site.send_retake() == expected_priority
+    assert site.send_image(change_scan(positive, PixelData=site.create_image("negative").PixelData)) == ">=R"
+    assert site.send_retake() == ">=R"
 
 
-@pytest.mark.parametrize("change", [{"PatientID": "MISTAKE"}, {"ViewPosition": "LL"}], ids=str)
-def test_result_counts_again_as_soon_as_the_pacs_confirms_it(site, change):
-    def change_image_during_store(instance):
-        if instance.Modality == "OT":
-            site.index.add_instances(change_scan(positive, **change))
-        return SUCCESS
-
-    refuse_all_reports(site.gateway)
-    site.gateway.store_scans([positive := site.create_image("positive")])
-    wait_for_status(site.gateway, positive, "hl7", "delivered")
-    site.gateway.pacs.select_status = change_image_during_store
-    site.gateway.send_request("/v1/reports/retry", method="POST")
-    assert site.read_priority(positive) == "S"
-    site.gateway.pacs.select_status = lambda _: SUCCESS
-    wait_until(lambda: site.find_request(positive).get("recheck", {}).get("is_orphaned"), 120)
-    site.index.add_instances(positive)
-    assert site.send_retake() == "S"
+def test_erased_result_lets_no_message_state_a_lower_priority(site):
+    run_command(site.gateway, "erase", request_id=site.find_request(site.send_first_image())["request_id"])
+    assert site.send_retake() == ">=R"
 
 
-@pytest.mark.parametrize(("obeys_notes", "expected_priority"), [(True, "R"), (False, ">=R")])
-def test_note_with_a_long_list_leaves_no_priority_of_a_rejected_image(site, obeys_notes, expected_priority):
-    site.index.obeys_rejection_notes = obeys_notes
+def test_lost_result_lets_no_message_state_a_lower_priority(private_site):
+    site = private_site
+    assert site.send_retake() == ">=R"
+    backup_directory = back_up_spool(site.gateway)
+    site.gateway.cluster.restart_node("gateway0")
     positive = site.send_first_image()
-    listed_uids = [*(uid.generate_uid() for _ in range(40)), positive.SOPInstanceUID]
-    site.index.add_instances(change_scan(create_note(positive, "113037", listed_uids), SeriesInstanceUID="2.25.4"))
-    send_note(site.gateway, positive, "113037", listed_uids)
-    site.gateway.store_scans([retake := site.create_image("negative")])
-    path = f"/v1/reports/{site.find_request(retake)['request_id']}/release"
-    wait_until(lambda: site.gateway.send_request(path, method="POST").status == 200, 120)
-    assert site.read_priority(retake) == expected_priority
-
-
-@pytest.mark.parametrize(
-    "change", [{"PatientID": "MERGED"}, {"PatientName": "Known", "IssuerOfPatientID": "EAST"}], ids=str
-)
-def test_result_under_the_former_patient_of_the_study_is_not_lowered(site, change):
-    positive = site.send_first_image()
-    site.index.move_study(site.study_uid, **change)
-    assert site.send_retake(**change) == ">=R"
-    assert site.send_image(change_scan(positive, **change)) == "S"
-    assert site.send_retake(**change) == "S"
+    restore_spool(site.gateway, backup_directory)
+    end_restore(site.gateway)
+    assert [site.send_retake(), site.send_image(positive), site.send_retake()] == [">=R", "S", "S"]
 
 
 def test_cancellation_of_another_destinations_report_keeps_the_sent_priority(site):
@@ -177,137 +139,90 @@ def test_cancellation_of_another_destinations_report_keeps_the_sent_priority(sit
     assert site.send_retake() == "S"
 
 
-def test_superseded_result_is_not_lowered_before_the_message_of_its_successor(site):
-    positive = site.send_first_image()
-    correction = change_scan(positive, PixelData=site.create_image("negative").PixelData)
-    site.index.receives_sent_images = False
-    site.index.remove_instances(positive)
-    site.gateway.store_scans([correction])
-    run_command(site.gateway, "cancel", request_id=site.find_request(correction)["request_id"])
-    site.index.add_instances(correction)
-    site.index.receives_sent_images = True
-    assert site.send_retake() == ">=R"
-    assert site.send_image(correction) == "R"
-    assert site.send_retake() == "R"
-
-
-def test_change_of_the_configuration_lowers_no_sent_priority(private_site):
-    private_site.send_first_image()
-    stop_gateway(private_site.gateway)
-    edit_file(private_site.gateway.config_file, "priority = .stat.", "priority = 'routine'")
-    private_site.gateway.cluster.restart_node("gateway0")
-    assert private_site.send_retake() == "S"
-    assert private_site.send_image(private_site.create_image("positive", StudyInstanceUID=uid.generate_uid())) == "R"
-
-
-def test_silently_truncated_answer_lowers_no_priority(site, monkeypatch):
+def test_failed_query_for_another_image_withholds_no_message(site):
+    site.send_image(negative := site.create_image("negative"))
+    failing_uid = negative.SOPInstanceUID
+    site.index.select_query_status = lambda query: 0xC000 if query.get("SOPInstanceUID") == failing_uid else SUCCESS
     site.send_first_image()
-    find_matches = site.index.find_matches
-    monkeypatch.setattr(site.index, "find_matches", lambda query: find_matches(query)[-1:])
+
+
+def test_message_has_the_higher_priority_of_its_acceptance_and_its_sender(private_site, run_twinfer):
+    site = private_site
+    site.send_first_image()
+    site.queue_image(accepted_as_stat := site.create_image("positive", StudyInstanceUID="2.25.1"))
+    edit_file(site.gateway.config_file, "36118008", "4711")
+    site.restart_gateway("priority = .stat.", "priority = 'asap'")
+    message = site.release_image(accepted_as_stat)
+    assert (get_priority(message), list_observations(message)["36118008"][1]) == ("S", "POS")
     assert site.send_retake() == "S"
+    assert site.send_image(site.create_image("positive", StudyInstanceUID="2.25.2")) == ">=A"
+    assert site.send_retake(StudyInstanceUID="2.25.2") == ">=A"
+    check = run_twinfer("config", "check", "gateway", site.gateway.config_file)
+    assert f"findings.chest.{LABEL}" in check.stdout
+
+    site.queue_image(accepted_as_asap := site.create_image("positive", StudyInstanceUID="2.25.3"))
+    site.restart_gateway("priority = .asap.", "priority = 'stat'")
+    assert get_priority(site.release_image(accepted_as_asap)) == "S"
 
 
-def test_failed_query_for_a_sent_result_sends_no_message(site):
-    positive_uid = site.send_first_image().SOPInstanceUID
-    site.index.select_query_status = lambda query: 0xC000 if query.get("SOPInstanceUID") == positive_uid else SUCCESS
-    site.gateway.store_scans([retake := site.create_image("negative")])
-    wait_until(lambda: "C000" in site.find_request(retake)["destinations"]["hl7"]["cause"], 120)
-    assert site.receiver.find_messages(retake) == []
-    site.index.select_query_status = lambda _: SUCCESS
-    site.gateway.send_request("/v1/reports/retry", method="POST")
-    assert site.read_priority(retake) == "S"
+def test_correction_does_not_overtake_a_message_that_the_receiver_still_processes(site):
+    is_released, events = threading.Event(), []
+
+    def process_message(message):
+        if list_observations(message)["113014"][0] == site.study_uid:
+            if get_priority(message) != "S":
+                is_released.wait(120)
+            events.append(get_priority(message))
+        return site.receiver.accept_message(message)
+
+    site.receiver.create_response = process_message
+    try:
+        site.gateway.store_scans([negative := site.create_image("negative")])
+        site.receiver.wait_for_message(negative)
+        site.gateway.store_scans([correction := change_scan(negative, PixelData=site.create_image("positive").PixelData)])
+        wait_for_status(site.gateway, correction, "pacs", "delivered")
+        site.send_retake(StudyInstanceUID=uid.generate_uid())  # It was queued after the correction.
+    finally:
+        is_released.set()
+    site.read_message(correction)
+    assert wait_until(lambda: len(events) >= 2 and events, 120) == [">=R", "S"]
 
 
-def test_release_without_the_query_confirms_no_other_result_but_its_own(site):
-    def release_image(scan):
-        site.index.receives_sent_images = False
-        site.gateway.store_scans([scan])
-        site.index.receives_sent_images = True
-        path = f"/v1/reports/{site.find_request(scan)['request_id']}/release?skip_query=true"
-        wait_until(lambda: site.gateway.send_request(path, method="POST").status == 200, 120)
-        return site.read_priority(scan)
+def check_retraction(site, original):
+    """Returns the retraction of the message `original`."""
+    request_id = list_observations(original)["request"][0]
+    retraction = wait_until(
+        lambda: [item for item in site.receiver.messages[:] if get_control_id(item) == f"W{request_id[:19]}"], 120
+    )[0]
+    validate_message(retraction)
+    for segment_name, position in [("PID", 3), ("OBR", 2), ("OBR", 3), ("OBR", 4), ("OBR", 18), ("OBR", 19)]:
+        assert get_field(retraction, segment_name, position) == get_field(original, segment_name, position)
+    for code in ("113014", "121112", "request"):
+        assert list_observations(retraction)[code] == list_observations(original)[code]
 
-    site.index.remove_instances(site.send_first_image())
-    assert release_image(site.create_image("negative")) == ">=R"
-    assert release_image(site.create_image("positive")) == "S"
-    assert site.send_retake() == "S"
+    def list_numbers(message):
+        return {(str(item[3]), str(item[5]), str(item[11])) for item in message.segments("OBX") if str(item[2]) == "NM"}
 
-
-def test_view_that_only_orthanc_corrects_loses_its_priority_and_its_report(run_twinfer, start_cluster, tmp_path, model):
-    orthanc, receiver = Orthanc(tmp_path), Hl7Receiver()
-    keys = [f"address=127.0.0.1:{orthanc.dicom_port}", "ae_title=ORTHANC", "recheck_interval_s=1"]
-    settings = [*(f"dicom.reports.{key}" for key in keys), *list_settings(receiver, model[1])]
-    with (
-        start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
-        orthanc.run_process(cluster.get_node("gateway0")["dicom_port"], OverwriteInstances=True),
-        receiver.run_server(),
-    ):
-        cluster.publish_model(model[0])
-        site, positive = OrthancSite(Gateway(cluster), orthanc), create_scan(model[2])
-
-        def send_image(scan):
-            site.archive_instance(scan)
-            site.send_to_gateway(scan)
-            return receiver.wait_for_message(scan)["OBR.F5"]
-
-        assert send_image(positive) == "S"
-        orthanc.wait_for_report(positive)
-        assert send_image(create_scan(model[3], StudyInstanceUID=positive.StudyInstanceUID)) == "S"
-        site.archive_instance(change_scan(positive, ViewPosition="LL"))
-        assert send_image(create_scan(model[3], StudyInstanceUID=positive.StudyInstanceUID)) == "R"
-        wait_until(lambda: "KO" in site.list_modalities(positive.PatientID), 120)
-        (alert,) = site.gateway.send_request("/v1/reports/misfiled").json["reports"]
-        assert (alert["sop_instance_uid"], alert["recheck"]["alert"]) == (positive.SOPInstanceUID, "image_absent")
+    assert list_numbers(retraction) == {(code, "", "W") for code, _, _ in list_numbers(original)}
+    return retraction
 
 
-def test_lost_result_lets_no_message_lower_the_priority(private_site):
-    site = private_site
-    assert site.send_image(restored := site.create_image("negative", StudyInstanceUID="2.25.5")) == "R"
-    site.lose_result(positive := site.create_image("positive"))
-    assert site.send_retake() == ">=R"
-    assert site.send_image(positive) == "S"
-    assert site.send_retake() == "S"
-    # The lost part of the spool may have had a correction of a restored request.
-    assert site.send_retake(StudyInstanceUID=restored.StudyInstanceUID) == ">=R"
+def test_result_is_retracted_once_its_image_has_another_order(site):
+    attributes = {"PatientID": "WRONG", "AccessionNumber": "A1", "PlacerOrderNumberImagingServiceRequest": "PL1"}
+    positive = site.send_first_image(**attributes)
+    original = site.read_message(positive)
+    site.index.remove_instances(positive)
+    correction = change_scan(positive, PatientID="RIGHT", AccessionNumber="A2", StudyInstanceUID=uid.generate_uid())
+    assert site.send_image(correction) == "S"
+    assert get_priority(check_retraction(site, original)) == ">=R"
 
 
-def test_resend_of_a_restored_request_bounds_its_lost_results(private_site):
-    site = private_site
-    refuse_all_reports(site.gateway)
-    site.gateway.store_scans([restored := site.create_image("negative")])
-    wait_for_status(site.gateway, restored, "hl7", "delivered")
-    backup_directory = back_up_spool(site.gateway)
-    site.gateway.cluster.restart_node("gateway0")
-    restore_spool(site.gateway, backup_directory)
-    end_restore(site.gateway)
-    site.gateway.pacs.select_status = lambda _: SUCCESS
-    site.send_image(restored)
-    assert len(run_command(site.gateway, "find", study_instance_uid=site.study_uid)) == 1
-    assert site.send_retake() == "R"
-
-
-def test_priority_after_a_restore_is_stated_if_no_result_can_be_lost(private_site):
-    site = private_site
-    site.lose_result(positive := site.create_image("positive"))
-    assert send_scan(site.gateway, change_scan(positive, ViewPosition="LL")) == SKIPPED
-    assert [site.send_retake(), site.send_retake()] == ["R", "R"]
-    site.index.select_query_status = lambda query: 0xC000 if query.QueryRetrieveLevel == "SERIES" else SUCCESS
-    assert site.send_retake() == ">=R"
-    site.index.select_query_status = lambda _: SUCCESS
-
-    today = datetime.datetime.now(datetime.UTC)
-    for day_count, expected_priority in [(-1, ">=R"), (2, "R")]:
-        study_date = f"{today + datetime.timedelta(day_count):%Y%m%d}"
-        attributes = {"StudyInstanceUID": uid.generate_uid(), "StudyDate": study_date}
-        site.index.add_instances(site.create_image("positive", **attributes))
-        assert site.send_retake(**attributes) == expected_priority
-
-
-def test_lost_result_lowers_no_priority_after_a_move(private_site, replicated_postgres):
-    site = private_site
-    site.lose_result(site.create_image("positive"))
-    stop_gateway(site.gateway)
-    set_database_url(site.gateway, replicated_postgres.create_database())
-    run_spool_command(site.gateway, "move")
-    site.gateway.cluster.restart_node("gateway0")
-    assert site.send_retake() == ">=R"
+def test_merge_of_patient_ids_retracts_nothing(site):
+    merged = site.send_first_image(AccessionNumber="A1")
+    site.index.move_study(site.study_uid, PatientID="MERGED")
+    assert site.send_image(change_scan(merged, PatientID="MERGED")) == "S"
+    for _ in range(2):  # The second retraction is in a later round than any that was queued before the first.
+        moved = site.send_first_image(StudyInstanceUID=uid.generate_uid())
+        site.send_image(change_scan(moved, StudyInstanceUID=uid.generate_uid()))
+        wait_until(lambda moved=moved: site.receiver.find_retractions(moved), 120)
+    assert site.receiver.find_retractions(merged) == []

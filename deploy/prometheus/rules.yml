@@ -194,6 +194,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The PACS keeps refusing {{ $value }} reports of {{ $labels.instance }}"}
+      - alert: TwinferMessageRefused
+        expr: increase(twinfer_gateway_hl7_late_refusals_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The HL7 receiver has refused a message of {{ $labels.instance }} after its commit"}
       - alert: TwinferReportsOverdue
         expr: twinfer_gateway_overdue_report_count > 0
         labels: {severity: warning}

@@ -379,6 +379,18 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The PACS keeps refusing 2 reports of a"}
 
+  - name: late refusals
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_gateway_hl7_late_refusals_total{instance="a"}', values: '0x5 1x60'}
+      - {series: 'twinfer_gateway_hl7_late_refusals_total{instance="b"}', values: '1x65'}
+    alert_rule_test:
+      - alertname: TwinferMessageRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The HL7 receiver has refused a message of a after its commit"}
+
   - name: gateways
     interval: 10s
     input_series:

@@ -70,6 +70,17 @@ Status add_connection_fields(const gateway::DicomConfig& dicom, const ConfigOpti
   return make_error(ErrorCode::kUnavailable, "the connection test fails for {}", fmt::join(failed_tables, ", "));
 }
 
+void add_priority_notices(const gateway::DicomConfig& dicom, nlohmann::ordered_json& fields) {
+  for (const auto& [model_name, findings] : dicom.findings) {
+    for (const auto& [label, finding] : findings) {
+      if (finding.priority == gateway::WorklistPriority::kAsap) {
+        fields[fmt::format("findings.{}.{}", model_name, label)] =
+            "an HL7 message has ASAP only in the observation min-priority, so the receiver must read that";
+      }
+    }
+  }
+}
+
 Status run_check(const ConfigOptions& options) {
   if (options.connects && options.kind != "gateway") {
     return make_error(ErrorCode::kInvalidArgument, "--connect needs the kind gateway, got {}", options.kind);
@@ -83,6 +94,7 @@ Status run_check(const ConfigOptions& options) {
   if (options.kind == "gateway") {
     TWINFER_ASSIGN_OR_RETURN(const auto gateway, gateway::load_gateway_config(options.path));
     TWINFER_RETURN_IF_ERROR(gateway::check_deployment(gateway));
+    add_priority_notices(gateway.dicom, fields);
     TWINFER_RETURN_IF_ERROR(options.connects ? add_connection_fields(gateway.dicom, options, fields) : Status());
     TWINFER_RETURN_IF_ERROR(options.is_offline ? Status() : gateway::check_query_access(gateway.dicom));
   }

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "base/file.h"
+#include "base/local_time.h"
 #include "cli/study/daily_window.h"
 #include "cli/study/pacs_retriever.h"
 
@@ -86,8 +87,8 @@ std::string format_image_name(const gateway::InstanceUids& uids) {
 }
 
 std::chrono::minutes get_local_time_of_day() {
-  const absl::CivilMinute time =
-      absl::ToCivilMinute(absl::FromChrono(std::chrono::system_clock::now()), absl::LocalTimeZone());
+  const absl::Time now = absl::FromChrono(std::chrono::system_clock::now());
+  const absl::CivilMinute time = absl::ToCivilMinute(now, get_local_offset(now));
   return std::chrono::minutes(60 * time.hour() + time.minute());
 }
 

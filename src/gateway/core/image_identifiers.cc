@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 
+#include "base/local_time.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/character_set.h"
 #include "model/digest.h"
@@ -26,11 +27,13 @@ void set_scan_source(const imaging::DicomAttributes& text, wire::ImageIdentifier
       imaging::decode_utf8_or_latin1(text.station_name + (has_both_names ? " / " : "") + text.device_model_name));
   const std::set<std::string_view> views = {"", "AP", "PA", "LL", "RL", "RLD", "LLD", "RLO", "LLO"};
   identifiers.set_view(views.contains(text.view_position) ? text.view_position : "other");
-  if (absl::Time time;
-      absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time, &time, nullptr) ||
-      absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time + text.timezone_offset, &time, nullptr) ||
-      absl::ParseTime("%E4Y%m%d%H%M%S", text.acquisition_time, absl::LocalTimeZone(), &time, nullptr)) {
+  absl::Time time;
+  if (absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time, &time, nullptr) ||
+      absl::ParseTime("%E4Y%m%d%H%M%S%z", text.acquisition_time + text.timezone_offset, &time, nullptr)) {
     identifiers.set_acquisition_time_s(absl::ToUnixSeconds(time));
+  } else if (absl::ParseTime("%E4Y%m%d%H%M%S", text.acquisition_time, &time, nullptr)) {
+    identifiers.set_acquisition_time_s(
+        absl::ToUnixSeconds(convert_local_time(absl::ToCivilSecond(time, absl::UTCTimeZone()))));
   }
 }
 

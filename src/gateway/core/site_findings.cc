@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "spool.pb.h"
+
 namespace twinfer::gateway {
 
 const ModelFindings& get_model_findings(const SiteFindings& findings, const std::string& model_name) {
@@ -55,18 +57,46 @@ std::shared_ptr<const model::ModelVersion> apply_site_thresholds(std::shared_ptr
   return copies[{version->id, thresholds}] = std::move(copy);
 }
 
-WorklistPriority compute_worklist_priority(const SiteFindings& findings, const RequestRecord& record) {
+void store_site_findings(const ModelFindings& findings, wire::SpooledRequest& stored) {
+  for (const auto& [label, options] : findings) {
+    wire::SiteFinding& finding = (*stored.mutable_site_findings())[label];
+    finding.set_priority(uint32_t(options.priority));
+    finding.set_code(options.code);
+    finding.set_coding_scheme(options.coding_scheme);
+  }
+}
+
+ModelFindings load_site_findings(const wire::SpooledRequest& stored) {
+  ModelFindings findings;
+  for (const auto& [label, finding] : stored.site_findings()) {
+    findings[label] = {WorklistPriority(finding.priority()), finding.code(), finding.coding_scheme()};
+  }
+  return findings;
+}
+
+ModelFindings merge_findings(ModelFindings stored_findings, const ModelFindings& own_findings) {
+  for (const auto& [label, own_options] : own_findings) {
+    FindingOptions& options = stored_findings[label];
+    options.priority = std::max(options.priority, own_options.priority);
+    if (options.code.empty()) {
+      options.code = own_options.code;
+      options.coding_scheme = own_options.coding_scheme;
+    }
+  }
+  return stored_findings;
+}
+
+WorklistPriority compute_worklist_priority(const ModelFindings& findings, const RequestRecord& record) {
   const model::Manifest& manifest = record.version->manifest;
-  const ModelFindings& model_findings = get_model_findings(findings, manifest.name);
   WorklistPriority priority = WorklistPriority::kRoutine;
-  if (record.state != RequestState::kSucceeded || record.is_out_of_range || model_findings.empty()) {
+  if (record.state != RequestState::kSucceeded || record.is_out_of_range || findings.empty()) {
     return priority;
   }
   const model::Prediction prediction =
       model::compute_prediction(manifest, std::span(record.logits_fixed_point).first(manifest.labels.size()));
   for (size_t index = 0; index < manifest.labels.size(); ++index) {
-    if (const auto options = model_findings.find(manifest.labels[index]);
-        options != model_findings.end() && prediction.findings[index].value_or(false)) {
+    if (const auto options = findings.find(manifest.labels[index]);
+        options != findings.end() && prediction.findings[index].value_or(false)) {
       priority = std::max(priority, options->second.priority);
     }
   }

@@ -5,14 +5,16 @@
 
 #include "gateway/core/request.h"
 
+namespace twinfer::wire {
+class SpooledRequest;
+}  // namespace twinfer::wire
+
 namespace twinfer::gateway {
 
-enum class WorklistPriority : uint8_t { kRoutine, kAsap, kStat };
+// The name of [hl7] among the destinations. Stored in the spool.
+inline constexpr std::string_view kHl7Destination = "hl7";
 
-struct StudyPriority {
-  WorklistPriority confirmed = WorklistPriority::kRoutine;  // The highest one among the results that count.
-  bool may_be_higher = false;
-};
+enum class WorklistPriority : uint8_t { kRoutine, kAsap, kStat };
 
 struct FindingOptions {
   WorklistPriority priority = WorklistPriority::kRoutine;  // Of a positive finding.
@@ -37,7 +39,14 @@ Result<SiteThresholds> resolve_site_thresholds(const SiteFindings& findings, con
 std::shared_ptr<const model::ModelVersion> apply_site_thresholds(std::shared_ptr<const model::ModelVersion> version,
                                                                  const SiteThresholds& thresholds);
 
+// Stores the priorities and the codes, so that they hold under the configuration of any sender.
+void store_site_findings(const ModelFindings& findings, wire::SpooledRequest& stored);
+// Without thresholds, which the request's version has.
+ModelFindings load_site_findings(const wire::SpooledRequest& stored);
+// Each label gets the higher priority, and the code of `stored_findings` if that has one.
+ModelFindings merge_findings(ModelFindings stored_findings, const ModelFindings& own_findings);
+
 // The highest one among the positive findings. kRoutine without scores.
-WorklistPriority compute_worklist_priority(const SiteFindings& findings, const RequestRecord& record);
+WorklistPriority compute_worklist_priority(const ModelFindings& findings, const RequestRecord& record);
 
 }  // namespace twinfer::gateway

@@ -4,6 +4,7 @@
 
 #include "gateway/delivery/report_rechecker.h"
 #include "gateway/delivery/report_sender.h"
+#include "gateway/delivery/retraction_sender.h"
 
 namespace twinfer::gateway {
 
@@ -36,9 +37,17 @@ Status DeliveryService::start_threads() {
                             access_log_,
                             {metrics_, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay"},
                             std::bind_front(&ReportRechecker::open_report_association, rechecker_.get()),
-                            previews_});
+                            previews_,
+                            prometheus::BuildCounter()
+                                .Name("twinfer_gateway_hl7_late_refusals_total")
+                                .Help("Messages that the receiver has refused after its positive acknowledgement")
+                                .Register(metrics_)
+                                .Add({})});
     for (const Destination& destination : config_.destinations) {
       senders_.push_back(std::make_unique<ReportSender>(*context_, destination, metrics_));
+      if (destination.kind == DestinationKind::kHl7Messages) {
+        retraction_sender_ = std::make_unique<RetractionSender>(*context_, destination);
+      }
     }
   }
   return {};

@@ -15,6 +15,7 @@ namespace twinfer::gateway {
 struct DeliveryContext;
 class ReportRechecker;
 class ReportSender;
+class RetractionSender;
 
 // The references outlive it.
 class DeliveryService {
@@ -42,6 +43,7 @@ class DeliveryService {
   std::unique_ptr<ReportRechecker> rechecker_;
   std::unique_ptr<DeliveryContext> context_;
   std::vector<std::unique_ptr<ReportSender>> senders_;
+  std::unique_ptr<RetractionSender> retraction_sender_;
   std::jthread monitor_thread_;
 };
 

@@ -22,6 +22,7 @@ struct DeliveryContext {
   OutcomeCounter overlay_attempts;
   AssociationOpener open_pacs_association;
   PreviewCache& previews;
+  prometheus::Counter& late_refusals;
 };
 
 // One attempt, after the source PACS has confirmed the image.
@@ -47,6 +48,8 @@ class DestinationClient {
   virtual Status open_connection() { return pacs_client_.open_association(); }
   virtual void close_connection() { pacs_client_.release_association(); }
   virtual void cancel_transfers() { pacs_client_.cancel_transfers(); }
+  // Handles late responses without blocking. Returns whether the connection should stay open for another.
+  virtual bool poll_responses() { return false; }
 
   // True once the destination has confirmed everything. False if the attempt has ended without a verdict: the report
   // was withdrawn, held, taken over or postponed. An error is a refusal.
@@ -69,6 +72,5 @@ Status adapt_instance(const ConfirmedReport& confirmed, DcmDataset& instance);
 bool check_queue_status(const Status& status);
 
 std::unique_ptr<DestinationClient> create_instance_client(DeliveryContext& context, const Destination& destination);
-std::unique_ptr<DestinationClient> create_hl7_client(DeliveryContext& context, const Destination& destination);
 
 }  // namespace twinfer::gateway

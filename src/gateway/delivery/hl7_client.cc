@@ -1,8 +1,7 @@
-// Sends each result as one ORU^R01. See journal/destinations.md and journal/study-priority.md.
+#include "gateway/delivery/hl7_client.h"
+
 #include <spdlog/spdlog.h>
 
-#include "gateway/delivery/destination_client.h"
-#include "gateway/delivery/mllp_client.h"
 #include "gateway/delivery/pacs_query.h"
 #include "gateway/rendering/report.h"
 #include "imaging/dicom/attribute_fields.h"
@@ -28,13 +27,6 @@ Result<imaging::DicomAttributes> update_attributes(const imaging::DicomAttribute
   return attributes;
 }
 
-SiteFindings select_findings(SiteFindings findings, const Destination& destination) {
-  std::erase_if(findings, [&](const auto& entry) {
-    return destination.model_names && !destination.model_names->contains(entry.first);
-  });
-  return findings;
-}
-
 class Hl7Client final : public DestinationClient {
  public:
   using DestinationClient::DestinationClient;
@@ -50,54 +42,51 @@ class Hl7Client final : public DestinationClient {
     DestinationClient::cancel_transfers();
   }
 
+  bool poll_responses() override {
+    const bool expects_response = receiver_.poll_acknowledgements();
+    record_late_refusals(context_, receiver_);
+    return expects_response;
+  }
+
   Result<bool> send_result(const ConfirmedReport& confirmed) override {
-    const RequestRecord& record = confirmed.report.record;
+    const LeasedReport& report = confirmed.report;
+    const RequestRecord& record = report.record;
     TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes image, update_attributes(confirmed.image, confirmed.study));
-    const std::string reference = get_report_reference(record, confirmed.report.delivery_context);
-    // No other message of the study starts from here on, so the PACS's images are later than every sent result.
-    const Result<std::optional<StudyState>> start =
-        context_.queue.start_study_delivery(confirmed.report, reference, compute_worklist_priority(findings_, record));
-    if (!check_queue_status(start.is_ok() ? Status() : start.get_error()) || !*start) {
+    const ModelFindings findings = merge_findings(
+        report.site_findings, get_model_findings(context_.config.findings, record.version->manifest.name));
+    const MessageTiming timing(confirmed.response_timeout);
+    const Result<std::optional<WorklistPriority>> priority = context_.queue.start_message(
+        report, {get_report_reference(record, report.delivery_context), create_hl7_subject(image),
+                 compute_worklist_priority(findings, record), timing.lease_duration});
+    if (!check_queue_status(priority.is_ok() ? Status() : priority.get_error()) || !*priority) {
       return false;
     }
-    const std::vector<wire::ImageIdentifiers> sent_images = list_unconfirmed_images(**start);
-    const bool needs_listing = may_lack_results(**start, image.study_date);
-    PacsStudy pacs;
-    if (!confirmed.report.skips_query && (needs_listing || !sent_images.empty())) {
-      TWINFER_ASSIGN_OR_RETURN(pacs.sent_images, find_images(pacs_client_, sent_images, confirmed.response_timeout));
-      pacs.all_images = needs_listing ? try_list_images(confirmed) : std::nullopt;
-      const Result<bool> is_current = context_.queue.start_delivery(confirmed.report, reference);
-      if (!check_queue_status(is_current.is_ok() ? Status() : is_current.get_error()) || !*is_current) {
-        return false;
-      }
-    }
-    const StudyPriority priority = compute_study_priority(findings_, **start, image.study_date, pacs);
-    const std::string message =
-        build_result_message(destination_.hl7_parties, get_model_findings(findings_, record.version->manifest.name),
-                             record, image, priority);
+    const std::string message = build_result_message(destination_.hl7_parties, findings, record, image, **priority);
     record_access("send_report", {record.id});
-    TWINFER_RETURN_IF_ERROR(receiver_.send_message(message, get_control_id(record.id), confirmed.response_timeout));
+    const Status status =
+        receiver_.send_message(message, get_control_id(record.id), timing.write_deadline, confirmed.response_timeout);
+    record_late_refusals(context_, receiver_);
+    TWINFER_RETURN_IF_ERROR(status);
     record_access("deliver_report", {record.id});
     return true;
   }
 
  private:
-  // A PACS may refuse to list a large series at every attempt, which must not withhold the result.
-  std::optional<PacsImages> try_list_images(const ConfirmedReport& confirmed) {
-    Result<PacsImages> images = list_study_images(pacs_client_, confirmed.report.study_uid, confirmed.response_timeout);
-    if (!images.is_ok()) {
-      spdlog::warn("cannot list the study of request {}, so its message may have no priority: {}",
-                   confirmed.report.record.id.to_hex(), images.get_error().message);
-      return std::nullopt;
-    }
-    return *std::move(images);
-  }
-
-  const SiteFindings findings_ = select_findings(context_.config.findings, destination_);
   MllpClient receiver_{destination_, context_.tls_layers.at(destination_.table_name)};
 };
 
 }  // namespace
+
+void record_late_refusals(DeliveryContext& context, MllpClient& receiver) {
+  for (const Acknowledgement& refusal : receiver.take_late_refusals()) {
+    const std::string cause = refusal.describe_refusal() + " after its commit";
+    // Any other text of the receiver could name a patient.
+    const bool is_own_id = find_request_id_range(refusal.control_id).has_value();
+    spdlog::error("the HL7 message {} has failed: {}", is_own_id ? refusal.control_id : "of a retraction", cause);
+    context.late_refusals.Increment();
+    check_queue_status(context.queue.record_late_refusal(refusal.control_id, cause));
+  }
+}
 
 std::unique_ptr<DestinationClient> create_hl7_client(DeliveryContext& context, const Destination& destination) {
   return std::make_unique<Hl7Client>(context, destination);

@@ -1,5 +1,7 @@
 #include "gateway/delivery/mllp_client.h"
 
+#include <netinet/tcp.h>
+
 #include <asio/connect.hpp>
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
@@ -10,6 +12,20 @@ namespace {
 constexpr Duration kMllpConnectionTimeout = std::chrono::seconds(10);
 constexpr char kStartBlock = '\x0b';
 constexpr std::string_view kEndBlock = "\x1c\r";
+// After CA, an idle connection stays open for this time, since the receiver's application may still answer on it.
+constexpr Duration kApplicationResponseTimeout = std::chrono::seconds(10);
+constexpr const char* kOtherControlIdMessage = "the acknowledgement has another message's control ID";
+
+Error convert_transfer_error(std::error_code error) {
+  if (error == asio::error::timed_out) {
+    return {ErrorCode::kDeadlineExceeded, "no acknowledgement has arrived in time"};
+  }
+  if (error == asio::error::not_found) {
+    return make_error(ErrorCode::kInvalidArgument, "the response exceeds {} bytes", MllpClient::kMaxResponseBytes);
+  }
+  return make_error(ErrorCode::kUnavailable, "the connection has ended without an acknowledgement: {}",
+                    error.message());
+}
 
 }  // namespace
 
@@ -52,70 +68,129 @@ Status MllpClient::open_connection() {
   }
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), error);
   received_bytes_.clear();
-  previous_control_id_.clear();
+  has_acknowledgement_ = false;
   return {};
 }
 
 void MllpClient::close_connection() {
   std::error_code error;
   std::ignore = socket_.close(error);
+  while (read_result_ && !*read_result_ && context_.run_one() > 0) {  // The cancelled read still refers to the stream.
+  }
+  read_result_.reset();
+  application_deadlines_.clear();
 }
 
-Result<std::string> MllpClient::exchange_frames(const std::string& request, TimePoint deadline) {
-  const auto run_exchange = [&](auto& stream) {
-    const std::error_code error =
-        run_operation(deadline, [&](auto handler) { asio::async_write(stream, asio::buffer(request), handler); });
-    return error ? error : run_operation(deadline, [&](auto handler) {
-      asio::async_read_until(stream, asio::dynamic_buffer(received_bytes_, kMaxResponseBytes), kEndBlock, handler);
-    });
-  };
-  const std::error_code error = tls_stream_ ? run_exchange(*tls_stream_) : run_exchange(socket_);
-  if (error == asio::error::timed_out) {
-    return Error{ErrorCode::kDeadlineExceeded, "no acknowledgement has arrived in time"};
+std::optional<Result<Acknowledgement>> MllpClient::receive_acknowledgement(TimePoint deadline) {
+  if (!read_result_ && !context_.stopped()) {
+    read_result_ = std::make_shared<std::optional<std::error_code>>();
+    const auto start_read = [&](auto& stream) {
+      asio::async_read_until(stream, asio::dynamic_buffer(received_bytes_, kMaxResponseBytes), kEndBlock,
+                             [result = read_result_](std::error_code error, size_t) { *result = error; });
+    };
+    tls_stream_ ? start_read(*tls_stream_) : start_read(socket_);
   }
-  if (error == asio::error::not_found) {
-    return make_error(ErrorCode::kInvalidArgument, "the response exceeds {} bytes", kMaxResponseBytes);
+  while (read_result_ && !*read_result_ && (context_.poll_one() > 0 || context_.run_one_until(deadline) > 0)) {
   }
-  if (error) {
-    return make_error(ErrorCode::kUnavailable, "the connection has ended without an acknowledgement: {}",
-                      error.message());
+  const std::optional<std::error_code> error = read_result_ ? *read_result_ : std::nullopt;
+  if (!error) {
+    return std::nullopt;
+  }
+  read_result_.reset();
+  if (*error) {
+    close_connection();
+    return convert_transfer_error(*error);
   }
   const size_t end_index = received_bytes_.find(kEndBlock);
   const std::string frame = received_bytes_.substr(0, end_index);
   received_bytes_.erase(0, end_index + kEndBlock.size());
   const size_t start_index = frame.find(kStartBlock);
-  return start_index == std::string::npos ? "" : frame.substr(start_index + 1);
+  return parse_acknowledgement(start_index == std::string::npos ? "" : frame.substr(start_index + 1));
 }
 
-Status MllpClient::send_message(std::string_view message, const std::string& control_id, Duration timeout) {
+void MllpClient::record_late_acknowledgement(const Acknowledgement& acknowledgement) {
+  application_deadlines_.erase(acknowledgement.control_id);
+  if (!acknowledgement.is_positive()) {
+    late_refusals_.push_back(acknowledgement);
+  }
+}
+
+Result<Acknowledgement> MllpClient::exchange_frames(const std::string& request, const std::string& control_id,
+                                                    TimePoint write_deadline, TimePoint deadline) {
+  std::error_code error;
+  std::ignore = socket_.set_option(asio::socket_base::linger(true, 0), error);
+  // Also ends the retransmissions while this process is paused.
+  const auto timeout_ms =
+      unsigned(std::max<int64_t>((deadline - std::chrono::steady_clock::now()) / std::chrono::milliseconds(1), 1));
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
+  if (std::chrono::steady_clock::now() >= write_deadline) {
+    return Error{ErrorCode::kDeadlineExceeded,
+                 "the gateway was delayed before the write, so a newer message may exist"};
+  }
+  error = run_operation(deadline, [&](auto handler) {
+    tls_stream_ ? asio::async_write(*tls_stream_, asio::buffer(request), handler)
+                : asio::async_write(socket_, asio::buffer(request), handler);
+  });
+  if (error) {
+    return convert_transfer_error(error);
+  }
+  Error timeout_error = convert_transfer_error(asio::error::timed_out);
+  do {
+    const Result<Acknowledgement> response = receive_acknowledgement(deadline).value_or(timeout_error);
+    if (!response.is_ok() || response->control_id == control_id) {
+      return response;
+    }
+    if (response->control_id.size() != kControlIdLength) {
+      return Error{ErrorCode::kInvalidArgument, kOtherControlIdMessage};
+    }
+    // An application may acknowledge any earlier message, also on another connection.
+    if (!application_deadlines_.contains(response->control_id)) {
+      timeout_error.message = kOtherControlIdMessage;
+    }
+    record_late_acknowledgement(*response);
+  } while (std::chrono::steady_clock::now() < deadline);
+  return timeout_error;
+}
+
+Status MllpClient::send_message(std::string_view message, const std::string& control_id, TimePoint write_deadline,
+                                Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   const std::string request = fmt::format("{}{}{}", kStartBlock, message, kEndBlock);
-  const auto receive_acknowledgement = [&](const std::string& bytes) -> Result<Acknowledgement> {
-    TWINFER_ASSIGN_OR_RETURN(const std::string response, exchange_frames(bytes, deadline));
-    return parse_acknowledgement(response);
-  };
-  Result<Acknowledgement> response = receive_acknowledgement(request);
-  // After CA, a receiver may also send its application's acknowledgement.
-  while (response.is_ok() && response->control_id != control_id && !previous_control_id_.empty() &&
-         response->control_id == previous_control_id_) {
-    response = receive_acknowledgement("");
-  }
+  poll_acknowledgements();  // A write to a connection that the receiver has closed would discard them.
+  Result<Acknowledgement> response = is_open() ? exchange_frames(request, control_id, write_deadline, deadline)
+                                               : convert_transfer_error(asio::error::eof);
   // Some receivers close the connection after each message.
-  if (!is_open() && !previous_control_id_.empty() && response.get_error().code == ErrorCode::kUnavailable) {
+  if (!is_open() && has_acknowledgement_ && response.get_error().code == ErrorCode::kUnavailable) {
     TWINFER_RETURN_IF_ERROR(open_connection());
-    response = receive_acknowledgement(request);
+    response = exchange_frames(request, control_id, write_deadline, deadline);
   }
-  if (!response.is_ok() || response->control_id != control_id) {
+  if (!response.is_ok()) {
     close_connection();
-    return response.is_ok() ? Error{ErrorCode::kUnavailable, "the acknowledgement has another message's control ID"}
-                            : response.get_error();
+    return response.get_error();
   }
-  previous_control_id_ = control_id;
-  if (!response->is_positive()) {
-    return make_error(ErrorCode::kUnavailable, "the receiver answered with {}{}{}", response->code,
-                      response->error_code.empty() ? "" : " and the error code ", response->error_code);
+  std::error_code error;
+  std::ignore = socket_.set_option(asio::socket_base::linger(false, 0), error);
+  has_acknowledgement_ = true;
+  if (response->code == "CA") {
+    application_deadlines_[control_id] = std::chrono::steady_clock::now() + kApplicationResponseTimeout;
   }
-  return {};
+  return response->is_positive() ? Status() : Error{ErrorCode::kUnavailable, response->describe_refusal()};
+}
+
+bool MllpClient::poll_acknowledgements() {
+  constexpr size_t kMaxFrameCount = 1024;  // A receiver that never stops sending must not block the caller.
+  const TimePoint now = std::chrono::steady_clock::now();
+  for (size_t count = 0; is_open() && count < kMaxFrameCount; ++count) {
+    const std::optional<Result<Acknowledgement>> response = receive_acknowledgement(now);
+    if (!response) {
+      break;
+    }
+    if (response->is_ok()) {
+      record_late_acknowledgement(**response);
+    }
+  }
+  std::erase_if(application_deadlines_, [&](const auto& entry) { return entry.second <= now; });
+  return !application_deadlines_.empty();
 }
 
 }  // namespace twinfer::gateway

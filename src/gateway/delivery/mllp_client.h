@@ -21,9 +21,15 @@ class MllpClient {
   bool is_open() const { return socket_.is_open(); }
   Status open_connection();
   void close_connection();
-  // Succeeds only if the receiver accepts `control_id` within `timeout`. Closes the connection after any other response
-  // than a rejection of that id.
-  Status send_message(std::string_view message, const std::string& control_id, Duration timeout);
+  // Succeeds only if the receiver accepts `control_id` within `timeout`. Starts no write from `write_deadline` on.
+  // After any other outcome than an acknowledgement of that id, it aborts the connection, so that the kernel sends
+  // nothing later. So does the end of the process.
+  Status send_message(std::string_view message, const std::string& control_id, TimePoint write_deadline,
+                      Duration timeout);
+  // Reads the acknowledgements that have arrived, without blocking. Returns whether a further one may follow soon.
+  bool poll_acknowledgements();
+  // The negative acknowledgements of earlier messages that have arrived since the last call.
+  std::vector<Acknowledgement> take_late_refusals() { return std::exchange(late_refusals_, {}); }
   // Makes the current transfer and all later ones fail.
   void cancel_transfers() { context_.stop(); }
 
@@ -31,8 +37,11 @@ class MllpClient {
   // Calls `start_operation` with a completion handler, and waits for that. Closes the connection after an error.
   template <typename Start>
   std::error_code run_operation(TimePoint deadline, const Start& start_operation);
-  // The contents of the next frame, after sending `request` unless that is empty.
-  Result<std::string> exchange_frames(const std::string& request, TimePoint deadline);
+  // Absent if no frame is complete by `deadline`, and the read then continues.
+  std::optional<Result<Acknowledgement>> receive_acknowledgement(TimePoint deadline);
+  Result<Acknowledgement> exchange_frames(const std::string& request, const std::string& control_id,
+                                          TimePoint write_deadline, TimePoint deadline);
+  void record_late_acknowledgement(const Acknowledgement& acknowledgement);
 
   const Peer& peer_;
   const std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
@@ -41,7 +50,11 @@ class MllpClient {
   asio::ip::tcp::socket socket_{context_};
   std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
   std::string received_bytes_;
-  std::string previous_control_id_;  // Of the last acknowledgement on this connection.
+  std::shared_ptr<std::optional<std::error_code>> read_result_;  // Null unless a read has started.
+  bool has_acknowledgement_ = false;                             // On this connection.
+  // By control ID: until when the application's acknowledgement is awaited after CA.
+  std::map<std::string, TimePoint> application_deadlines_;
+  std::vector<Acknowledgement> late_refusals_;
 };
 
 }  // namespace twinfer::gateway

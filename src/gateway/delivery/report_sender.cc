@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/delivery/hl7_client.h"
 #include "gateway/intake/telemetry.h"
 #include "gateway/rendering/instance_header.h"
 
@@ -75,7 +76,7 @@ void ReportSender::run_worker(Worker& worker) {
     while (client.is_open()) {
       if (report || (report = claim_next_report(worker))) {
         check_queue_status(deliver_report(client, *std::exchange(report, std::nullopt)));
-      } else {
+      } else if (!client.poll_responses() || stop_source_.stop_requested()) {
         try_release_association(worker);
       }
     }
@@ -151,9 +152,14 @@ std::optional<LeasedReport> ReportSender::claim_next_report(Worker& worker) {
   if (std::optional<LeasedReport> report = claim_report(worker, 0s)) {
     return report;
   }
+  const bool expects_response = worker.client->poll_responses();
+  if (!worker.client->is_open()) {
+    return std::nullopt;
+  }
   std::unique_lock lock(mutex_);
   // An overlay takes about kGrowthDelay, so with one idle association each burst would wait for further ones.
-  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1) && may_release_association()) {
+  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1) && may_release_association() &&
+      !expects_response) {
     return std::nullopt;
   }
   ++idle_association_count_;

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include "config/table_reader.h"
 #include "gateway/dicom/config.h"
@@ -7,7 +8,6 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kMaxDestinationCount = 8;
-constexpr size_t kMaxHl7NameBytes = 20;
 
 Peer read_peer(config::TableReader& table, const std::string& table_name, bool has_ae_title = true) {
   Peer peer = {table_name, table.read_address("address"),
@@ -75,7 +75,7 @@ void read_report_table(config::TableReader table, DicomConfig& dicom) {
 }
 
 void read_destination_tables(std::vector<config::TableReader> tables, DicomConfig& dicom) {
-  std::set<std::string> names = {std::string(kPacsDestination), "hl7"};
+  std::set<std::string> names = {std::string(kPacsDestination), std::string(kHl7Destination)};
   for (size_t index = 0; index < tables.size(); ++index) {
     config::TableReader& table = tables[index];
     Destination destination = {read_peer(table, fmt::format("dicom.destinations[{}]", index)), table.read_name("name")};
@@ -89,8 +89,18 @@ void read_destination_tables(std::vector<config::TableReader> tables, DicomConfi
   }
 }
 
+// HL7's type HD. Its second and third component are both present or both absent.
+bool is_hierarchic_designator(const std::string& text) {
+  std::vector<std::string> parts = absl::StrSplit(text, '^');
+  const size_t part_count = parts.size();
+  parts.resize(3);
+  return part_count <= 3 && parts[1].empty() == parts[2].empty() && parts[0].size() <= 20 && parts[1].size() <= 199 &&
+         parts[2].size() <= 6;
+}
+
 void read_hl7_table(config::TableReader table, DicomConfig& dicom) {
-  Destination destination = {read_peer(table, "hl7", /*has_ae_title=*/false), "hl7", DestinationKind::kHl7Messages};
+  Destination destination = {read_peer(table, "hl7", /*has_ae_title=*/false), std::string(kHl7Destination),
+                             DestinationKind::kHl7Messages};
   read_route_keys(table, dicom, destination);
   table.read_integer("max_connection_count", destination.max_connection_count, 1, 64);
   Hl7Parties& parties = destination.hl7_parties;
@@ -99,8 +109,10 @@ void read_hl7_table(config::TableReader table, DicomConfig& dicom) {
                                   {"receiving_application", &parties.receiving_application},
                                   {"receiving_facility", &parties.receiving_facility}}) {
     *name = table.has_key(key) ? table.read_string(key) : *name;
-    if (name->size() > kMaxHl7NameBytes) {
-      table.report_error(key, fmt::format("expected at most {} bytes", kMaxHl7NameBytes));
+    if (!is_hierarchic_designator(*name)) {
+      table.report_error(key,
+                         "expected NAME or NAME^UNIVERSAL_ID^TYPE, with at most 20 bytes for the name, 199 for the ID "
+                         "and 6 for the type");
     }
   }
   dicom.destinations.push_back(std::move(destination));

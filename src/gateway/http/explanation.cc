@@ -106,7 +106,8 @@ ReportStatus explain_absent_report(const wire::SpooledRequest& stored, const wir
       return {"delivered",
               delivery.destination() == kPacsDestination ? "the PACS confirmed it" : "the peer confirmed it"};
     case wire::REPORT_OUTCOME_DROPPED:
-      return {"dropped", "a client dropped it; see the access log"};
+      return {"dropped",
+              delivery.drop_cause().empty() ? "a client dropped it; see the access log" : delivery.drop_cause()};
     case wire::REPORT_OUTCOME_SUPERSEDED:
       return {"superseded", "a resend corrected or retried the request"};
     case wire::REPORT_OUTCOME_WITHDRAWN:

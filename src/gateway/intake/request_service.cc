@@ -253,6 +253,7 @@ Status RequestService::prepare_request(const Submission& submission, const Input
   }
   TWINFER_ASSIGN_OR_RETURN(request.site_thresholds,
                            resolve_site_thresholds(options_.findings, request.record.version->manifest));
+  request.site_findings = get_model_findings(options_.findings, request.record.version->manifest.name);
   TWINFER_RETURN_IF_ERROR(decode_input(request));
   request.origin.set_intake_us(int64_t(to_microseconds(loop_.get_time() - start_time)));
   return {};

@@ -70,6 +70,7 @@ RequestContents create_contents(const NewRequest& request) {
   stored.set_input_checksum(compute_input_checksum(request.input));
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
   stored.mutable_site_thresholds()->insert(request.site_thresholds.begin(), request.site_thresholds.end());
+  store_site_findings(request.delivery_context.empty() ? ModelFindings() : request.site_findings, stored);
   stored.set_series_key(record.series_key);
   stored.set_brightness_bin(compute_brightness_bin(record.version->manifest, request.input));
   for (const DeliveryRoute& route : request.delivery_context.empty() ? std::vector<DeliveryRoute>() : request.routes) {

@@ -30,6 +30,7 @@ struct NewRequest {
   std::string delivery_context;
   std::vector<DeliveryRoute> routes = {{}};  // With a delivery context.
   SiteThresholds site_thresholds;            // The version of `record` has them.
+  ModelFindings site_findings;
 
   ResendKey resend_key;
   wire::RequestOrigin origin;

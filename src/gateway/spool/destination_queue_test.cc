@@ -4,6 +4,7 @@
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/recheck_state.h"
+#include "gateway/spool/retraction_queue.h"
 #include "gateway/spool/state_repair.h"
 #include "gateway/testing/spool_fixture.h"
 
@@ -22,6 +23,21 @@ class DestinationQueueTest : public testing::SpoolFixture {
     return id;
   }
   std::optional<LeasedReport> claim_message() { return claim_report({.destination = "hl7"}); }
+  // Returns the message's priority.
+  std::optional<WorklistPriority> start_message(const LeasedReport& message,
+                                                WorklistPriority priority = WorklistPriority::kRoutine,
+                                                const std::string& accession_number = "") {
+    return *spool_->get_reports().start_message(
+        message, {"message", create_hl7_subject({.accession_number = accession_number}), priority, kStudyLease});
+  }
+  WorklistPriority deliver_message(const LeasedReport& message, WorklistPriority priority = WorklistPriority::kRoutine,
+                                   const std::string& accession_number = "") {
+    const WorklistPriority stated_priority = start_message(message, priority, accession_number).value();
+    EXPECT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
+    return stated_priority;
+  }
+
+  static constexpr Duration kStudyLease = std::chrono::seconds(16);
 };
 
 TEST_F(DestinationQueueTest, EachDestinationHasItsOwnLeaseAndRetryDelay) {
@@ -61,7 +77,7 @@ TEST_F(DestinationQueueTest, HoldStopsEveryDestinationAndItsReleaseRepeatsNoDeli
   ASSERT_TRUE(spool_->get_reports().mark_delivered(claim_report().value()).is_ok());
   const LeasedReport message = claim_message().value();
   hold_report(id);
-  EXPECT_FALSE(*spool_->get_reports().start_study_delivery(message, "reference", WorklistPriority::kRoutine));
+  EXPECT_FALSE(start_message(message));
   EXPECT_FALSE(claim_message());
   ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
   EXPECT_FALSE(claim_report());
@@ -69,25 +85,94 @@ TEST_F(DestinationQueueTest, HoldStopsEveryDestinationAndItsReleaseRepeatsNoDeli
 }
 
 TEST_F(DestinationQueueTest, MessageWaitsWhileAnotherOfItsStudyIsBeingSent) {
-  ReportQueue& queue = spool_->get_reports();
-  const RequestId first_id = add_image();
-  const LeasedReport first = claim_message().value();
   add_image();
+  const LeasedReport first = claim_message().value();
+  const RequestId second_id = add_image();
   const LeasedReport second = claim_message().value();
   add_image("other study");
   const LeasedReport other = claim_message().value();
 
-  EXPECT_FALSE(
-      queue.start_study_delivery(first, "first", WorklistPriority::kRoutine)->value().other_requests.at(0).is_started);
-  EXPECT_FALSE(*queue.start_study_delivery(second, "second", WorklistPriority::kRoutine));
-  EXPECT_TRUE(queue.start_study_delivery(other, "other", WorklistPriority::kRoutine)->value().other_requests.empty());
-  ASSERT_TRUE(queue.mark_delivered(first).is_ok());
-  advance_clock(std::chrono::seconds(1));
-  const std::vector<StudyRequest> study =
-      queue.start_study_delivery(claim_message().value(), "second", WorklistPriority::kRoutine)->value().other_requests;
-  ASSERT_EQ(study.size(), 1);
-  EXPECT_EQ(study[0].record.id, first_id);
-  EXPECT_TRUE(study[0].is_started);
+  EXPECT_TRUE(start_message(first));
+  EXPECT_FALSE(start_message(second));
+  EXPECT_FALSE(claim_message());
+  EXPECT_TRUE(start_message(other));
+  ASSERT_TRUE(spool_->get_reports().mark_delivered(first).is_ok());
+  const LeasedReport retry = claim_message().value();
+  EXPECT_EQ(retry.record.id, second_id);
+  EXPECT_TRUE(start_message(retry));
+}
+
+TEST_F(DestinationQueueTest, StudyStaysLeasedAfterTheRowOfItsMessageHasChanged) {
+  using Change = std::function<void(const LeasedReport&)>;
+  const std::map<std::string, Change> changes = {
+      {"hold", [&](const LeasedReport& message) { hold_report(message.record.id); }},
+      {"drop",
+       [&](const LeasedReport& message) { std::ignore = spool_->get_reports().drop_report(message.record.id); }},
+      {"erasure", [&](const LeasedReport& message) {
+         run_in_transaction([&](Transaction& transaction) {
+           RequestRow row = load_row(transaction, message.lease->id).value();
+           delete_row(transaction, row);
+         });
+       }}};
+  for (const auto& [study_uid, apply_change] : changes) {
+    add_image(study_uid);
+    const LeasedReport message = claim_message().value();
+    ASSERT_TRUE(start_message(message));
+    apply_change(message);
+    add_image(study_uid);
+    EXPECT_FALSE(claim_message()) << study_uid;
+    ASSERT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
+    deliver_message(claim_message().value());
+  }
+}
+
+TEST_F(DestinationQueueTest, CancelledMessageKeepsItsStudyUntilTheLeaseEnds) {
+  add_image();
+  const LeasedReport message = claim_message().value();
+  ASSERT_TRUE(start_message(message));
+  ASSERT_TRUE(spool_->get_reports().release_report(message).is_ok());
+  advance_clock(kStudyLease / 2);
+  ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  EXPECT_FALSE(claim_message());
+  advance_clock(kStudyLease / 2);
+  const LeasedReport retry = claim_message().value();
+  ASSERT_TRUE(start_message(retry));
+  ASSERT_TRUE(spool_->get_reports().mark_refused(message, "late").is_ok());
+  add_image();
+  EXPECT_FALSE(claim_message());
+}
+
+TEST_F(DestinationQueueTest, LargeStudyDelaysNoOtherMessage) {
+  advance_clock(std::chrono::seconds(10));
+  for (size_t index = 0; index < 4; ++index) {
+    add_image("large");
+    advance_clock(std::chrono::milliseconds(1));
+  }
+  add_image("small");
+  std::vector<std::string> study_uids;
+  while (const std::optional<LeasedReport> message = claim_message()) {
+    deliver_message(*message);
+    study_uids.push_back(message->study_uid);
+  }
+  EXPECT_THAT(study_uids, ::testing::ElementsAre("large", "small", "large", "large", "large"));
+}
+
+TEST_F(DestinationQueueTest, MessageRepeatsOnlyAnAcknowledgedPriorityOfItsOrder) {
+  using enum WorklistPriority;
+  const auto send_image = [&](WorklistPriority priority, const std::string& accession_number) {
+    add_image();
+    return deliver_message(claim_message().value(), priority, accession_number);
+  };
+  add_image();
+  const LeasedReport refused = claim_message().value();
+  EXPECT_EQ(start_message(refused, kStat, "A"), kStat);
+  ASSERT_TRUE(spool_->get_reports().mark_refused(refused, "refused").is_ok());
+  EXPECT_EQ(send_image(kAsap, "A"), kAsap);
+  EXPECT_EQ(send_image(kRoutine, "A"), kAsap);
+  advance_clock(ReportQueue::kMinRetryDelay);
+  EXPECT_EQ(deliver_message(claim_message().value(), kRoutine, "A"), kStat);
+  EXPECT_EQ(send_image(kRoutine, "A"), kStat);
+  EXPECT_EQ(send_image(kRoutine, "B"), kRoutine);
 }
 
 class Hl7CorrectionTest : public DestinationQueueTest {
@@ -109,29 +194,24 @@ class Hl7CorrectionTest : public DestinationQueueTest {
     end_pending_requests();
     return id;
   }
-  // Returns the other requests that count for the study's priority, if the PACS confirms their images.
-  std::vector<RequestId> deliver_message(const LeasedReport& message) {
-    const std::vector<StudyRequest> requests = spool_->get_reports()
-                                                   .start_study_delivery(message, "message", WorklistPriority::kRoutine)
-                                                   ->value()
-                                                   .other_requests;
-    EXPECT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
-    std::vector<RequestId> ids;
-    for (const StudyRequest& request : requests) {
-      ids.insert(ids.end(), request.is_started && !request.is_outdated ? 1 : 0, request.record.id);
-    }
-    return ids;
-  }
+  // Its result is STAT.
   RequestId deliver_version(const std::string& uid, uint64_t input_seed) {
     const RequestId id = add_version(uid, input_seed);
     deliver_reports();
-    deliver_message(claim_message().value());
+    deliver_message(claim_message().value(), WorklistPriority::kStat);
     return id;
   }
-  bool counts_for_priority(RequestId id) {
+  WorklistPriority deliver_routine_retake() {
     add_version("retake " + std::to_string(++retake_count_), 1);
     deliver_reports();
-    return std::ranges::count(deliver_message(claim_message().value()), id) > 0;
+    return deliver_message(claim_message().value());
+  }
+  std::vector<DueRetraction> list_retractions() { return *list_due_retractions(spool_->get_database(), {}, 10); }
+  void retract_result(RequestId id) {
+    RecheckedRequest request = load_request(id);
+    wire::RecheckState state;
+    state.set_is_retracted(true);
+    EXPECT_TRUE(store_recheck_state(spool_->get_database(), request, state).is_ok());
   }
   void reject_instance(const std::string& uid) {
     wire::Exclusion note;
@@ -188,7 +268,6 @@ TEST_F(Hl7CorrectionTest, MessageOfARestoredRequestMayHaveBeenSent) {
   deliver_reports();
   EXPECT_THAT(list_copy_destinations(load_request(restored_id)), ::testing::IsEmpty());
   run_in_transaction([](Transaction& transaction) { mark_restored(transaction, "a test marks it"); });
-  EXPECT_TRUE(counts_for_priority(restored_id));
   ASSERT_TRUE(spool_->get_reports().drop_report(restored_id).is_ok());
   EXPECT_THAT(list_copy_destinations(load_request(restored_id)), ::testing::ElementsAre("hl7"));
   EXPECT_THAT(list_copy_destinations(load_request(add_version("2", 2))), ::testing::IsEmpty());
@@ -226,29 +305,72 @@ TEST_F(Hl7CorrectionTest, DropOfADestinationCoversSeveralBatches) {
 
 TEST_F(Hl7CorrectionTest, PriorityOmitsAnImageThatANoteLists) {
   const RequestId rejected_id = deliver_version("1", 1);
-  const RequestId other_id = deliver_version("2", 2);
   reject_instance("1");
   EXPECT_EQ(add_version("1", 1), rejected_id);
-  EXPECT_FALSE(counts_for_priority(rejected_id));
-  EXPECT_TRUE(counts_for_priority(other_id));
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kRoutine);
+  deliver_version("2", 2);
+  reject_instance("3");
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kStat);
 }
 
 TEST_F(Hl7CorrectionTest, PriorityIncludesAListedImageWhoseMessageWasReleased) {
   const RequestId id = add_version("1", 1);
   reject_instance("1");
   ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
-  deliver_message(claim_message().value());
-  EXPECT_TRUE(counts_for_priority(id));
+  deliver_message(claim_message().value(), WorklistPriority::kStat);
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kStat);
 }
 
 TEST_F(Hl7CorrectionTest, PriorityOmitsAnImageWithARefusedCorrectionUntilItsResend) {
   const RequestId id = deliver_version("1", 1);
   ASSERT_TRUE(refuse_request(create_version("1", 1), {"1", "1"}).is_ok());
-  EXPECT_TRUE(counts_for_priority(id));
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kStat);
   ASSERT_TRUE(refuse_request(create_version("1", 2), {"1", "1"}).is_ok());
-  EXPECT_FALSE(counts_for_priority(id));
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kRoutine);
   EXPECT_EQ(add_version("1", 1), id);
-  EXPECT_TRUE(counts_for_priority(id));
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kStat);
+}
+
+TEST_F(Hl7CorrectionTest, PriorityOmitsAnOrphanedOrSupersededRequest) {
+  const RequestId id = deliver_version("1", 1);
+  store_recheck(id, true);
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kRoutine);
+  store_recheck(id, false);
+  EXPECT_EQ(deliver_routine_retake(), WorklistPriority::kStat);
+  add_version("1", 2);
+  EXPECT_EQ(deliver_message(claim_message().value()), WorklistPriority::kRoutine);
+}
+
+TEST_F(Hl7CorrectionTest, RetractionTakesTheLeaseOfItsStudyAndStaysDueUntilItIsAcknowledged) {
+  SpoolDatabase& database = spool_->get_database();
+  const RequestId id = deliver_version("1", 1);
+  retract_result(id);
+  retract_result(add_version("2", 2));  // Its message has not started.
+  ASSERT_EQ(list_retractions().size(), 1);
+  const DueRetraction retraction = list_retractions()[0];
+  EXPECT_EQ(retraction.request_id, id);
+
+  const LeasedReport message = claim_message().value();
+  ASSERT_TRUE(start_message(message));
+  EXPECT_FALSE(*start_retraction(database, retraction, kStudyLease));
+  ASSERT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
+  for (const bool is_acknowledged : {false, true}) {
+    const LeasedRetraction leased = start_retraction(database, retraction, kStudyLease)->value();
+    EXPECT_EQ(leased.priority, WorklistPriority::kRoutine);
+    EXPECT_FALSE(*start_retraction(database, retraction, kStudyLease));
+    ASSERT_TRUE(end_retraction(database, retraction, leased.token, is_acknowledged).is_ok());
+    EXPECT_EQ(list_retractions().size(), is_acknowledged ? 0 : 1);
+  }
+}
+
+TEST_F(Hl7CorrectionTest, RetractionNeverFollowsTheMessageOfASuccessorInTheSameOrder) {
+  const RequestId id = deliver_version("1", 1);
+  add_version("1", 2);
+  deliver_version("1", 3);
+  EXPECT_THAT(list_retractions(), ::testing::IsEmpty());
+  retract_result(id);
+  EXPECT_FALSE(*start_retraction(spool_->get_database(), list_retractions().at(0), kStudyLease));
+  EXPECT_THAT(list_retractions(), ::testing::IsEmpty());
 }
 
 }  // namespace

@@ -42,6 +42,10 @@ void index_request(Transaction& transaction, const std::string& id, const wire::
     index_value(transaction, id, IdentifierKind::kInputChecksum, stored.input_checksum());
   }
   update_recheck_marks(transaction, id, {}, stored.recheck());
+  for (const wire::Delivery& delivery : stored.deliveries()) {
+    index_value(transaction, id, IdentifierKind::kRetraction,
+                delivery.needs_retraction() ? delivery.destination() : "");
+  }
 }
 
 void update_recheck_marks(Transaction& transaction, const std::string& id, const wire::RecheckState& previous_state,

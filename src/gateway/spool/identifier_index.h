@@ -13,6 +13,7 @@ enum class IdentifierKind : uint8_t {
   kRequestId = 3,
   kRejectedInstance = 6,  // Of the exclusion of a rejection note, before format 6.
   kRecheckMark = 7,
+  kRetraction = 24,   // By destination. See retraction_queue.h.
   kInputChecksum = 8  // Of a DICOM request that is not anonymised.
 };
 

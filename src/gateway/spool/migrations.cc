@@ -80,7 +80,11 @@ const std::vector<Migration>& list_migrations() {
            "DROP TABLE former_reports",
            "CREATE INDEX reports_by_lane ON reports (lane, due_us)",
            "CREATE INDEX reports_by_destination ON reports (destination, lane, due_us)",
-       }}};
+       }},
+      // See study_state.h. `token` is 0 after a release.
+      {6,
+       "study_leases",
+       {"CREATE TABLE study_leases (digest BYTEA PRIMARY KEY, token BIGINT NOT NULL, end_us BIGINT NOT NULL)"}}};
   return kMigrations;
 }
 // NOLINTEND(bugprone-suspicious-missing-comma)

@@ -1,6 +1,7 @@
 #include "gateway/spool/recheck_state.h"
 
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/retraction_queue.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -85,6 +86,9 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
       wire::SpooledRequest& stored = *row->stored;
       apply_acknowledgement(stored, state);
       state.set_revision(stored.recheck().revision() + 1);
+      if (state.is_retracted() && !stored.recheck().is_retracted()) {
+        queue_retraction(transaction, *row);
+      }
       *stored.mutable_recheck() = state;
       stored.set_is_withdrawn(stored.is_withdrawn() || withdraws_report);
       save_row(transaction, *row);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
@@ -21,7 +22,6 @@ constexpr size_t kMaxPassedCount = 16;
 constexpr size_t kReleaseBatchSize = 64;
 // Bounds the delay of a retry, and of a report whose lease has ended.
 constexpr Duration kReportPollInterval = std::chrono::milliseconds(500);
-constexpr Duration kStudyRetryDelay = std::chrono::milliseconds(20);
 
 // The statement must bind kOverduePrefix as ?1.
 std::string get_overdue_condition() {
@@ -40,14 +40,34 @@ Error make_unknown_report_error(RequestId id) {
   return make_error(ErrorCode::kNotFound, "request {} has no undelivered report", id.to_hex());
 }
 
+// An HL7 message waits for its study's lease. Within a priority, those of studies without a recent message go first,
+// so that a large study delays no other. The statement binds the clock as ?7.
+std::vector<std::string> list_claim_conditions(Transaction& transaction, const std::string& destination) {
+  const std::string claim_condition = transaction.get_claim_condition("request_id");
+  if (destination != kHl7Destination) {
+    return {claim_condition};
+  }
+  std::vector<std::string> conditions;
+  for (const Duration interval : {kStudyTurnInterval, Duration()}) {
+    conditions.push_back(fmt::format("CASE WHEN {} + {} <= ?7 THEN {} ELSE FALSE END",
+                                     format_study_lease_end("request_id"), to_microseconds(interval), claim_condition));
+  }
+  return conditions;
+}
+
 // Locks it. COALESCE evaluates no argument after the first one that has a value, so no further request is locked.
 std::string find_due_report(Transaction& transaction, const ReportFilter& filter) {
   std::string selections;
-  for (uint64_t lane = 0; lane <= get_lane(filter.lowest_priority, true); lane += filter.includes_retries ? 1 : 2) {
-    selections += fmt::format(
-        "(SELECT request_id FROM reports WHERE destination = ?8 AND lane = {} AND due_us BETWEEN ?{} AND ?7 AND {} "
-        "ORDER BY due_us LIMIT 1), ",
-        lane, lane + 1, transaction.get_claim_condition("request_id"));
+  const std::vector<std::string> conditions = list_claim_conditions(transaction, filter.destination);
+  for (const Priority priority : std::span(kPriorities).first(size_t(filter.lowest_priority) + 1)) {
+    for (const std::string& condition : conditions) {
+      for (uint64_t lane = get_lane(priority, false); lane <= get_lane(priority, filter.includes_retries); ++lane) {
+        selections += fmt::format(
+            "(SELECT request_id FROM reports WHERE destination = ?8 AND lane = {} AND due_us BETWEEN ?{} AND ?7 AND {} "
+            "ORDER BY due_us LIMIT 1), ",
+            lane, lane + 1, condition);
+      }
+    }
   }
   const auto get_bound = [&](uint64_t lane) { return get_min_due_us(transaction, lane); };
   const std::vector<std::string> ids =
@@ -101,7 +121,8 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, RequestRow& r
       // After a hold, which resets the count, a person may have deleted the report in the PACS.
       .is_report_stored = delivery->is_report_stored() && columns.refusal_count > 0,
       .is_retry = columns.lane.value_or(0) % 2 == 1,
-      .skips_query = stored.skips_query()};
+      .skips_query = stored.skips_query(),
+      .site_findings = load_site_findings(stored)};
 }
 
 std::optional<LeasedReport> lease_due_report(Transaction& transaction, const ReportFilter& filter,
@@ -182,9 +203,14 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
 }
 
 Result<bool> ReportQueue::change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report,
-                                               const std::vector<std::string>& lock_subjects) {
+                                               StudyAccess study_access) {
+  const bool uses_study = study_access != StudyAccess::kNone && report.destination == kHl7Destination;
+  const std::vector<std::string> lock_subjects(uses_study ? 1 : 0, get_study_lock_subject(report.study_uid));
   bool has_other_reports = false;
   Result<bool> is_valid = database_.run_concurrent(lock_subjects, [&](Transaction& transaction) -> Result<bool> {
+    if (uses_study && study_access == StudyAccess::kRelease) {
+      release_study_lease(transaction, report.study_uid, report.lease->token);
+    }
     std::optional<RequestRow> row = lock_row(transaction, report.lease->id);
     if (!row || !row->reports.contains(report.destination)) {
       return false;
@@ -209,7 +235,7 @@ Result<bool> ReportQueue::change_leased_report(const LeasedReport& report, const
 }
 
 Status ReportQueue::end_attempt(const LeasedReport& report, std::string_view outage,
-                                const LeasedReportChange& change_report) {
+                                const LeasedReportChange& change_report, StudyAccess study_access) {
   // It rarely changes, so most attempts need no exclusive transaction.
   if (database_.get_report_outage(report.destination) != outage) {
     TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
@@ -221,7 +247,7 @@ Status ReportQueue::end_attempt(const LeasedReport& report, std::string_view out
       return Status();
     }));
   }
-  TWINFER_RETURN_IF_ERROR(change_leased_report(report, change_report));
+  TWINFER_RETURN_IF_ERROR(change_leased_report(report, change_report, study_access));
   return {};
 }
 
@@ -231,36 +257,55 @@ Result<bool> ReportQueue::start_delivery(const LeasedReport& report, std::string
   });
 }
 
-Result<std::optional<StudyState>> ReportQueue::start_study_delivery(const LeasedReport& report,
-                                                                    std::string_view reference,
-                                                                    WorklistPriority priority) {
-  std::optional<StudyState> study;
+Result<std::optional<WorklistPriority>> ReportQueue::start_message(const LeasedReport& report,
+                                                                   const MessageStart& start) {
+  std::optional<WorklistPriority> priority;
   const auto start_transmission = [&](Transaction& transaction, RequestRow& row, wire::Delivery& delivery,
                                       ReportColumns& columns) {
-    study = load_study_state(transaction, row, report.record, report.destination);
-    if (study) {
-      record_start(report, reference, row, delivery);
-      delivery.set_sent_priority(std::max(delivery.sent_priority(), static_cast<uint32_t>(priority)));
-    } else {
-      columns.lease_token = 0;
-      columns.due_us = transaction.get_clock_us() + to_microseconds(kStudyRetryDelay);
+    if (!acquire_study_lease(transaction, report.study_uid, report.lease->token, start.study_lease_duration)) {
+      columns.lease_token = columns.due_us = 0;
+      return;
     }
+    record_start(report, start.reference, row, delivery);
+    delivery.clear_needs_retraction();  // The PACS has confirmed the image since.
+    *delivery.mutable_sent_subject() = start.subject;
+    delivery.set_sent_priority(std::max(delivery.sent_priority(), uint32_t(start.priority)));
+    priority = std::max(WorklistPriority(delivery.sent_priority()),
+                        load_acknowledged_priority(transaction, row.get_image(), start.subject));
   };
-  TWINFER_ASSIGN_OR_RETURN(const bool is_valid,
-                           change_leased_report(report, start_transmission, {report.destination + report.study_uid}));
-  return is_valid ? std::move(study) : std::nullopt;
+  TWINFER_RETURN_IF_ERROR(change_leased_report(report, start_transmission, StudyAccess::kLock));
+  return priority;
+}
+
+Status ReportQueue::record_late_refusal(const std::string& control_id, const std::string& cause) {
+  const std::optional<std::pair<RequestId, RequestId>> range = find_request_id_range(control_id);
+  return !range ? Status() : database_.run_concurrent({}, [&](Transaction& transaction) {
+    const std::vector<std::string> ids = transaction.query_ids("SELECT id FROM requests WHERE id BETWEEN ?1 AND ?2",
+                                                               {range->first.bytes, range->second.bytes});
+    for (RequestRow& row : lock_rows(transaction, {ids.begin(), ids.end()})) {
+      wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
+      if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+        delivery->set_outcome(wire::REPORT_OUTCOME_DROPPED);
+        delivery->set_drop_cause(cause);
+        save_row(transaction, row);
+      }
+    }
+    return Status();
+  });
 }
 
 Status ReportQueue::mark_delivered(const LeasedReport& report) {
-  return end_attempt(report, "", [&](Transaction& transaction, RequestRow& row, wire::Delivery&, ReportColumns&) {
+  const auto record_delivery = [&](Transaction& transaction, RequestRow& row, wire::Delivery&, ReportColumns&) {
     end_delivery(transaction, row, report.destination, ReportState::kDelivered);
-  });
+  };
+  return end_attempt(report, "", record_delivery, StudyAccess::kRelease);
 }
 
 Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view cause) {
-  return end_attempt(report, "", [&](Transaction& transaction, RequestRow&, wire::Delivery&, ReportColumns& columns) {
+  const auto record_refusal = [&](Transaction& transaction, RequestRow&, wire::Delivery&, ReportColumns& columns) {
     record_refusals(transaction, columns, columns.refusal_count + 1, cause);
-  });
+  };
+  return end_attempt(report, "", record_refusal, StudyAccess::kRelease);
 }
 
 Status ReportQueue::defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay) {

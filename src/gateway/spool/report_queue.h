@@ -8,7 +8,7 @@
 #include <condition_variable>
 #include <stop_token>
 
-#include "gateway/reconciliation/study_priority.h"
+#include "gateway/core/site_findings.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/spool_database.h"
 
@@ -33,6 +33,15 @@ struct LeasedReport {
   bool is_report_stored = false;  // Only the overlay remains. start_delivery() stores this for a retry.
   bool is_retry = false;          // It was refused or deferred.
   bool skips_query = false;       // See release_hold().
+  ModelFindings site_findings;    // At the request's acceptance.
+};
+
+// What the start of an HL7 message stores.
+struct MessageStart {
+  std::string reference;  // See ReportQueue::start_delivery().
+  wire::Hl7Subject subject;
+  WorklistPriority priority = WorklistPriority::kRoutine;  // Of the request's own result.
+  Duration study_lease_duration{};
 };
 
 struct HeldReport {
@@ -75,13 +84,15 @@ class ReportQueue {
   // Call immediately before each transmission, and transmit only if the result is true. False means that the report
   // was withdrawn, or that the lease has ended. Stores `reference`, such as the report's UIDs, for its successor.
   Result<bool> start_delivery(const LeasedReport& report, std::string_view reference);
-  // The same for a message that depends on the rest of its study, and so must not overtake another. Absent in place of
-  // false, and also if the destination is being sent another report of the study. This one is then due again soon.
-  // Stores `priority`, that of the report's own result, for the study's later messages.
-  Result<std::optional<StudyState>> start_study_delivery(const LeasedReport& report, std::string_view reference,
-                                                         WorklistPriority priority);
+  // The same for an HL7 message, which also takes its study's lease. Returns the message's priority. Absent in place of
+  // false, and also if the study has another lease. The report is then due again once that has ended.
+  Result<std::optional<WorklistPriority>> start_message(const LeasedReport& report, const MessageStart& start);
+  // For a negative acknowledgement after the positive one. The message then counts as dropped, so that a resend of its
+  // image gets another. Does nothing for an unknown `control_id`.
+  Status record_late_refusal(const std::string& control_id, const std::string& cause);
 
-  // Each of these ends the lease, and does nothing if it has already ended.
+  // Each of these ends the lease, and does nothing if it has already ended. Only the first two also end the study's
+  // lease, since the receiver may otherwise still process the message.
   // The last report of a request erases the delivery context, and the last one with an overlay the preview.
   Status mark_delivered(const LeasedReport& report);
   // The PACS refused this report or did not answer it. `cause` holds no patient identifier.
@@ -126,11 +137,14 @@ class ReportQueue {
  private:
   using LeasedReportChange = std::function<void(Transaction&, RequestRow&, wire::Delivery&, ReportColumns&)>;
 
-  // Returns whether the lease was valid, and otherwise changes nothing.
+  enum class StudyAccess : uint8_t { kNone, kLock, kRelease };  // To the study's lease, for an HL7 message.
+
+  // Returns whether the lease was valid, and otherwise changes nothing of the request.
   Result<bool> change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report,
-                                    const std::vector<std::string>& lock_subjects = {});
+                                    StudyAccess study_access = StudyAccess::kNone);
   // Also stores `outage` in wire::SpoolState::report_outages.
-  Status end_attempt(const LeasedReport& report, std::string_view outage, const LeasedReportChange& change_report);
+  Status end_attempt(const LeasedReport& report, std::string_view outage, const LeasedReportChange& change_report,
+                     StudyAccess study_access = StudyAccess::kNone);
 
   SpoolDatabase& database_;
   std::mutex mutex_;

@@ -4,6 +4,7 @@
 #include "gateway/spool/format1_conversion.h"
 #include "gateway/spool/log_origin.h"
 #include "gateway/spool/recent_changes.h"
+#include "gateway/spool/study_state.h"
 #include "gateway/spool/tombstone_conversion.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -177,6 +178,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
     transaction.get_tombstones().collect_new_tombstones(transaction);
     compact_queues(transaction);
     update_min_due_times(transaction);
+    delete_ended_study_leases(transaction);
     delete_expired_exclusions(transaction, options_.retention);
     return transaction.get_connection().is_replicated();
   });

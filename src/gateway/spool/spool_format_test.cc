@@ -14,9 +14,10 @@ class SpoolFormatTest : public testing::SpoolFixture {
         *SpoolKey::load_file(options_.key_file.empty() ? directory_ / kDefaultKeyFileName : options_.key_file);
     const auto connection = *open_spool_connection(options_);
     const Status status = connection->run_transaction([&] {
-      for (const char* statement : {"DROP TABLE identifiers", "DROP TABLE exclusions", "DROP TABLE previews",
-                                    "DROP TABLE counter_changes", "DROP INDEX queues_by_revision",
-                                    "DROP INDEX spool_by_revision", "ALTER TABLE spool DROP COLUMN revision"}) {
+      for (const char* statement :
+           {"DROP TABLE identifiers", "DROP TABLE exclusions", "DROP TABLE previews", "DROP TABLE counter_changes",
+            "DROP TABLE study_leases", "DROP INDEX queues_by_revision", "DROP INDEX spool_by_revision",
+            "ALTER TABLE spool DROP COLUMN revision"}) {
         connection->execute_statement(statement);
       }
       wire::SpoolState state;

@@ -1,48 +1,73 @@
 #include "gateway/spool/study_state.h"
 
-#include "gateway/spool/exclusion_table.h"
+#include "gateway/reconciliation/decision.h"
+#include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/identifier_index.h"
-#include "gateway/spool/request_changes.h"
 
 namespace twinfer::gateway {
+namespace {
 
-std::optional<StudyState> load_study_state(Transaction& transaction, const RequestRow& own_row,
-                                           const RequestRecord& record, const std::string& destination) {
-  const wire::ImageIdentifiers& image = own_row.get_image();
-  StudyState study = {.own_request = {.record = record, .image = image, .skips_query = own_row.stored->skips_query()},
-                      .restore_time = WallTime(WallTime::duration(transaction.get_state().restore_time_us()))};
-  // Of requests and exclusions.
-  std::vector<std::string> ids =
-      list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid());
-  std::erase(ids, own_row.id);
-  for (const RequestRow& row : load_rows(transaction, ids)) {
-    std::erase(ids, row.id);
-    const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, destination) : nullptr;
-    if (delivery != nullptr && is_being_sent(transaction, row, destination)) {
-      return std::nullopt;
-    }
-    Result<RequestRecord> other_record = convert_request(transaction, row.id, row.stored);
-    study.has_damaged_request |= !other_record.is_ok();
-    if (other_record.is_ok()) {
-      study.other_requests.push_back(
-          {.record = *std::move(other_record),
-           .image = row.get_image(),
-           .is_started =
-               delivery != nullptr && (delivery->start_token() != 0 || may_lack_transmissions(transaction, row)),
-           .is_outdated = row.stored->is_image_outdated(),
-           // A move gives the events other numbers.
-           .is_resent = row.stored->move_id() == 0 &&
-                        row.stored->last_submission_number() > transaction.get_state().uncertain_event_count(),
-           .skips_query = row.stored->skips_query(),
-           .sent_priority = static_cast<WorklistPriority>(delivery != nullptr ? delivery->sent_priority() : 0)});
+// Equals the study's key in the table `identifiers`, so that a query can join the two tables.
+std::string compute_study_lease_key(Transaction& transaction, const std::string& study_uid) {
+  return compute_identifier_digest(transaction, IdentifierKind::kStudyInstanceUid, study_uid);
+}
+
+}  // namespace
+
+std::string get_study_lock_subject(const std::string& study_uid) { return "study lease:" + study_uid; }
+
+bool acquire_study_lease(Transaction& transaction, const std::string& study_uid, uint64_t token, Duration duration) {
+  TWINFER_CHECK(duration <= kMaxStudyLeaseDuration);
+  const std::string key = compute_study_lease_key(transaction, study_uid);
+  const uint64_t now_us = transaction.get_clock_us();
+  if (!transaction
+           .query_rows("SELECT 1 FROM study_leases WHERE digest = ?1 AND token <> 0 AND end_us > ?2", {key, now_us})
+           .empty()) {
+    return false;
+  }
+  transaction.execute_statement(
+      "INSERT INTO study_leases VALUES (?1, ?2, ?3) "
+      "ON CONFLICT (digest) DO UPDATE SET token = excluded.token, end_us = excluded.end_us",
+      {key, token, now_us + to_microseconds(duration)});
+  return true;
+}
+
+void release_study_lease(Transaction& transaction, const std::string& study_uid, uint64_t token) {
+  transaction.execute_statement("UPDATE study_leases SET token = 0, end_us = ?3 WHERE digest = ?1 AND token = ?2",
+                                {compute_study_lease_key(transaction, study_uid), token, transaction.get_clock_us()});
+}
+
+// Scalar subqueries leave PostgreSQL's planner no choice of the join order.
+std::string format_study_lease_end(std::string_view id_column) {
+  return fmt::format(
+      "coalesce((SELECT max((SELECT end_us FROM study_leases WHERE study_leases.digest = identifiers.digest)) "
+      "FROM identifiers WHERE identifiers.id = {}), 0)",
+      id_column);
+}
+
+// No key authenticates `end_us`, so a value beyond any lease is damage.
+void delete_ended_study_leases(Transaction& transaction) {
+  const uint64_t now_us = transaction.get_clock_us();
+  transaction.execute_statement(
+      "DELETE FROM study_leases WHERE end_us NOT BETWEEN ?1 AND ?2",
+      {now_us - to_microseconds(kStudyTurnInterval), now_us + to_microseconds(kMaxStudyLeaseDuration)});
+}
+
+WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
+                                            const wire::Hl7Subject& subject) {
+  WorklistPriority priority = WorklistPriority::kRoutine;
+  for (const RequestRow& row : load_rows(
+           transaction, list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid()))) {
+    const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
+    if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED &&
+        row.stored->superseding_id().empty() && !row.stored->is_image_outdated() &&
+        !row.stored->recheck().is_orphaned() && !row.stored->recheck().is_retracted() &&
+        !has_other_patient(image, row.get_image()) &&
+        get_sent_subject(*delivery, row.get_image()).accession_number() == subject.accession_number()) {
+      priority = std::max(priority, WorklistPriority(delivery->sent_priority()));
     }
   }
-  for (std::optional<wire::Exclusion>& exclusion : load_exclusions(transaction, ids)) {
-    if (exclusion) {
-      study.exclusions.push_back(*std::move(exclusion));
-    }
-  }
-  return study;
+  return priority;
 }
 
 }  // namespace twinfer::gateway

@@ -1,13 +1,33 @@
-// Reads what the spool has for the study of a request.
+// What a study's HL7 messages share in the spool: a lease that orders them, and the priority that they repeat.
+// See journal/study-priority.md.
+//
+// The lease is independent of any report's row, so a correction, a hold or an erasure does not end it while the
+// receiver may still process the message. It is never renewed.
 #pragma once
 
-#include "gateway/reconciliation/study_priority.h"
+#include "gateway/core/site_findings.h"
 #include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {
 
-// `record` is that of `own_row`. Absent if `destination` is being sent the report of another request of the study.
-std::optional<StudyState> load_study_state(Transaction& transaction, const RequestRow& own_row,
-                                           const RequestRecord& record, const std::string& destination);
+// While other studies have due messages, a study's next message follows its last one by this time.
+inline constexpr Duration kStudyTurnInterval = std::chrono::seconds(1);
+inline constexpr Duration kMaxStudyLeaseDuration = std::chrono::minutes(1);
+
+// A concurrent transaction must have this subject to call the next two functions.
+std::string get_study_lock_subject(const std::string& study_uid);
+// False while the study has another lease. `token` is not 0.
+bool acquire_study_lease(Transaction& transaction, const std::string& study_uid, uint64_t token, Duration duration);
+// Does nothing unless the lease has `token`.
+void release_study_lease(Transaction& transaction, const std::string& study_uid, uint64_t token);
+// An SQL expression: when the last lease of the study of the request in `id_column` ends or has ended, or else 0.
+std::string format_study_lease_end(std::string_view id_column);
+// Requires an exclusive transaction.
+void delete_ended_study_leases(Transaction& transaction);
+
+// The highest priority that the receiver has acknowledged for the study and patient of `image` under the accession
+// number of `subject`, among the requests that are neither corrected nor orphaned.
+WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
+                                            const wire::Hl7Subject& subject);
 
 }  // namespace twinfer::gateway

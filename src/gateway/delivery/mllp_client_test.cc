@@ -1,0 +1,46 @@
+#include "gateway/delivery/mllp_client.h"
+
+#include <gtest/gtest.h>
+
+#include <asio/read.hpp>
+
+namespace twinfer::gateway {
+namespace {
+
+// The kernel completes the connection and buffers the bytes, so the test needs no second thread.
+class MllpClientTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(client_.open_connection().is_ok());
+    acceptor_.accept(receiver_);
+  }
+  // Returns how the connection has ended.
+  std::error_code read_remaining_bytes() {
+    std::error_code error;
+    asio::read(receiver_, asio::dynamic_buffer(received_bytes_), error);
+    return error;
+  }
+
+  asio::io_context context_;
+  asio::ip::tcp::acceptor acceptor_{context_, {asio::ip::address_v4::loopback(), 0}};
+  asio::ip::tcp::socket receiver_{context_};
+  const Peer peer_ = {.address = {"127.0.0.1", acceptor_.local_endpoint().port()}};
+  MllpClient client_{peer_, nullptr};
+  std::string received_bytes_;
+};
+
+TEST_F(MllpClientTest, WritesNothingAfterTheWriteDeadline) {
+  EXPECT_FALSE(client_.send_message("message", "1", std::chrono::steady_clock::now(), std::chrono::seconds(1)).is_ok());
+  read_remaining_bytes();
+  EXPECT_EQ(received_bytes_, "");
+}
+
+// A reset shows that the sender's kernel has discarded its queue, and so retransmits nothing.
+TEST_F(MllpClientTest, AbortsTheConnectionAfterATimeout) {
+  const Status status = client_.send_message("message", "1", TimePoint::max(), std::chrono::milliseconds(10));
+  EXPECT_EQ(status.get_error().code, ErrorCode::kDeadlineExceeded);
+  EXPECT_EQ(read_remaining_bytes(), asio::error::connection_reset);
+}
+
+}  // namespace
+}  // namespace twinfer::gateway

@@ -1,0 +1,35 @@
+// Sends the retractions of gateway/spool/retraction_queue.h to the HL7 receiver, on a thread and a connection of its
+// own.
+#pragma once
+
+#include <thread>
+
+#include "gateway/delivery/hl7_client.h"
+#include "gateway/spool/retraction_queue.h"
+
+namespace twinfer::gateway {
+
+class RetractionSender {
+ public:
+  // Starts the thread. The references outlive this object.
+  RetractionSender(DeliveryContext& context, const Destination& destination);
+
+ private:
+  struct Backoff {
+    Duration delay{};
+    TimePoint retry_time;
+  };
+
+  void run_rounds(const std::stop_token& stop_token);
+  // Fails if the spool or the receiver is unavailable.
+  Status send_due_retractions(const std::stop_token& stop_token);
+  Status send_retraction(const DueRetraction& retraction, const std::stop_token& stop_token);
+
+  DeliveryContext& context_;
+  const Destination& destination_;
+  MllpClient receiver_;
+  std::map<RequestId, Backoff> backoffs_;  // Of the due retractions.
+  std::jthread thread_;
+};
+
+}  // namespace twinfer::gateway
