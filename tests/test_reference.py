@@ -20,7 +20,7 @@ class ParameterReader:
     def __init__(self, path):
         data = path.read_bytes()
         magic, version, header_size = struct.unpack_from("<8sII", data)
-        assert (magic, version) == (b"TWINMODL", 2)
+        assert (magic, version) == (b"TWINMODL", 3)
         assert hashlib.sha256(data[:-32]).digest() == data[-32:]
         self.values = np.frombuffer(data[16 + header_size : -32], "<i4").astype(np.int64)
 

@@ -22,6 +22,7 @@ struct AxisMap {
   // Output i shows the image at the input position offset + i * step. A step of 0 repeats one position.
   double offset = 0;
   double step = 1;
+  bool is_resize = false;  // The outputs cover the same part of the image as the inputs.
 
   uint32_t get_output_size(uint32_t input_size) const { return samples.empty() ? input_size : samples.size(); }
   Sample get_sample(uint32_t index) const {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "compiler/decision_nodes.h"
 #include "compiler/float_bounds.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/float_kernels.h"
@@ -50,8 +51,7 @@ Result<Peaks> measure_peaks(const Graph& graph, const CalibrationInputs& inputs,
   std::mutex mutex;
   size_t first_invalid_node = graph.nodes.size();
   Eigen::ArrayXd limits = Eigen::ArrayXd::Constant(std::ssize(graph.nodes), INFINITY);
-  const auto measure_scan = [&](size_t scan) {
-    const std::vector<Matrix> tensors = evaluate_graph(graph, inputs.create_input(scan));
+  const auto measure_tensors = [&](size_t scan, const std::vector<Matrix>& tensors) {
     std::vector<Eigen::RowVectorXf> channel_peaks(tensors.size());
     size_t invalid_node = tensors.size();
     for (size_t index = tensors.size(); index-- > 0;) {
@@ -74,6 +74,9 @@ Result<Peaks> measure_peaks(const Graph& graph, const CalibrationInputs& inputs,
       peaks.channels[index] = peaks.channels[index].max(channel_peaks[index].array().cast<double>());
     }
   };
+  const auto measure_scan = [&](size_t scan) {
+    measure_tensors(scan, evaluate_graph(graph, inputs.create_input(scan)));
+  };
   const size_t original_count = outlier_limit.original_count;
   run_evaluations(graph, 1, original_count, measure_scan);
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
@@ -82,6 +85,16 @@ Result<Peaks> measure_peaks(const Graph& graph, const CalibrationInputs& inputs,
     }
   }
   run_evaluations(graph, 1, inputs.count - original_count, [&](size_t index) { measure_scan(original_count + index); });
+  if (const std::vector<DecisionNode> decisions = find_decision_nodes(graph); !decisions.empty()) {
+    const std::vector<ChannelVector> calibrated_peaks = peaks.channels;
+    limits.setConstant(INFINITY);
+    run_evaluations(graph, 1, original_count, [&](size_t scan) {
+      const Matrix input = inputs.create_input(scan);
+      for (const bool is_open : {false, true}) {
+        measure_tensors(scan, evaluate_at_limits(graph, decisions, input, calibrated_peaks, is_open));
+      }
+    });
+  }
   if (first_invalid_node < graph.nodes.size()) {
     return make_error(ErrorCode::kInvalidArgument, "node '{}' gives NaN or infinity on the calibration images",
                       graph.nodes[first_invalid_node].name);

@@ -4,6 +4,7 @@
 #include "compiler/float_evaluator.h"
 #include "compiler/heat_maps.h"
 #include "compiler/input_folding.h"
+#include "compiler/map_geometry.h"
 #include "compiler/onnx_importer.h"
 #include "compiler/transposition.h"
 #include "compiler/validation.h"
@@ -13,9 +14,50 @@ namespace {
 
 constexpr size_t kComparisonBatchSize = 64;
 
+// As fractions of the input.
+constexpr double kMaxRegionError = 1e-3;
+
+// The --output-activation of `manifest`: its scores come first, and then the maps in the order of `graph`.
+std::vector<model::OutputActivation> list_activations(const Graph& graph, const model::Manifest& manifest) {
+  std::vector<model::OutputActivation> activations;
+  for (const model::OutputDescription& output : manifest.outputs) {
+    if (output.map_labels.empty()) {
+      activations.push_back(output.activation);
+    }
+  }
+  for (const GraphOutput& output : graph.outputs) {
+    const auto description = std::ranges::find(manifest.outputs, output.name, &model::OutputDescription::name);
+    if (description != manifest.outputs.end() && !description->map_labels.empty()) {
+      activations.push_back(description->activation);
+    }
+  }
+  return activations;
+}
+
+// The cells' values would agree even if an earlier compiler has misread an output's kind or position.
+Status check_map_descriptions(const Graph& graph, const model::Manifest& manifest) {
+  const auto is_near = [](imaging::AxisRange left, imaging::AxisRange right) {
+    return std::max(std::abs(left.begin - right.begin), std::abs(left.length - right.length)) <= kMaxRegionError;
+  };
+  for (const GraphOutput& map : std::span(graph.outputs).subspan(graph.get_score_outputs().size())) {
+    const auto description = std::ranges::find(manifest.outputs, map.name, &model::OutputDescription::name);
+    if (description == manifest.outputs.end()) {
+      continue;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const imaging::ImageRegion region, find_map_region(graph, map));
+    if (map.is_mask != description->is_mask || !is_near(region.rows, description->map_region.rows) ||
+        !is_near(region.columns, description->map_region.columns)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "model {} gives the {} '{}' another kind or position than the graph does; compile it again",
+                        manifest.name, map.is_mask ? "mask" : "heat map", map.name);
+    }
+  }
+  return {};
+}
+
 // With the outputs of `manifest`.
 Result<Graph> import_source_graph(const model::Manifest& manifest, const std::filesystem::path& onnx_path) {
-  if (manifest.input.encoding != model::InputEncoding::kPixelLevels) {
+  if (manifest.input.encoding != model::InputEncoding::kPixelLevels || manifest.withholds_maps) {
     return make_error(ErrorCode::kFailedPrecondition, "model {} is from an earlier release; compile it again",
                       manifest.name);
   }
@@ -25,16 +67,13 @@ Result<Graph> import_source_graph(const model::Manifest& manifest, const std::fi
   if (manifest.preprocessing.is_transposed) {
     transpose_graph(graph);
   }
-  std::vector<model::OutputActivation> activations;
-  for (size_t index = 0; index < std::min(graph.outputs.size(), manifest.outputs.size()); ++index) {
-    activations.push_back(manifest.outputs[index].activation);
+  const Status status = prepare_heat_maps(graph, model::has_heat_maps(manifest), 1, list_activations(graph, manifest));
+  if (has_input_shape && status.is_ok()) {
+    TWINFER_RETURN_IF_ERROR(check_map_descriptions(graph, manifest));
   }
-  bool is_source = has_input_shape &&
-                   prepare_heat_maps(graph, model::has_heat_maps(manifest), 1, activations).is_ok() &&
-                   graph.outputs.size() == manifest.outputs.size();
+  bool is_source = has_input_shape && status.is_ok() && graph.outputs.size() == manifest.outputs.size();
   for (size_t index = 0; is_source && index < graph.outputs.size(); ++index) {
     is_source = graph.nodes[graph.outputs[index].node].shape == model::get_output_shape(manifest, index);
-    graph.outputs[index].is_mask = manifest.outputs[index].is_mask;
   }
   if (!is_source) {
     return make_error(ErrorCode::kInvalidArgument,

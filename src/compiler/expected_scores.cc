@@ -105,8 +105,12 @@ double compute_limit(const ExpectedScores& expected, double tolerance) {
 
 std::vector<std::string> list_checked_labels(const model::Manifest& manifest) {
   std::vector<std::string> labels = manifest.labels;
-  for (size_t index = 0; manifest.labels.empty() && index < manifest.outputs.size(); ++index) {
-    std::ranges::copy(manifest.outputs[index].map_labels, std::back_inserter(labels));
+  for (const model::OutputDescription& output : manifest.outputs) {
+    for (const std::string& label : output.map_labels) {
+      if (output.is_mask) {
+        labels.push_back(std::ranges::count(manifest.labels, label) == 0 ? label : label + "_mask");
+      }
+    }
   }
   return labels;
 }
@@ -159,9 +163,8 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
     input_digests[index] = model::compute_digest(
         {Bytes(reinterpret_cast<const uint8_t*>(input.data()), input.size() * sizeof(*input.data()))});
     model::Prediction prediction = model::compute_prediction(manifest, evaluation.logits_fixed_point);
-    for (size_t mask = 0; manifest.labels.empty() && mask < prediction.masks.size(); ++mask) {
-      const std::vector<double>& cells = prediction.masks[mask].values;
-      prediction.scores.push_back(ChannelVector::Map(cells.data(), std::ssize(cells)).mean());
+    for (const model::HeatMap& mask : prediction.masks) {
+      prediction.scores.push_back(ChannelVector::Map(mask.values.data(), std::ssize(mask.values)).mean());
     }
     return std::move(prediction.scores);
   };

@@ -6,7 +6,7 @@
 
 namespace twinfer::compiler {
 
-// The columns of the file: the model's labels or, if it has only masks, theirs. A mask's column has its mean.
+// The columns of the file: the labels of the model's scores, and then those of its masks. A mask's column has its mean.
 std::vector<std::string> list_checked_labels(const model::Manifest& manifest);
 
 // Compares `expected` with the float32 scores of the imported `graph`, which needs no calibration. Fails if they

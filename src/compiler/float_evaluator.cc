@@ -66,13 +66,13 @@ std::vector<double> compute_scores(const Graph& graph, std::span<const model::Ou
   return apply_outputs(graph, outputs.first(graph.get_score_outputs().size()), std::move(logits));
 }
 
-std::vector<double> compute_channel_means(const Graph& graph, std::span<const double> values) {
+std::vector<double> compute_mask_means(const Graph& graph, std::span<const double> values) {
   std::vector<double> means;
   for (const GraphOutput& output : graph.outputs) {
     const GraphNode& node = graph.nodes[output.node];
     const auto channels = Eigen::MatrixXd::Map(values.data(), node.shape.channel_count, node.get_position_count());
-    for (const auto& channel : channels.rowwise()) {
-      means.push_back(channel.mean());
+    for (Index channel = 0; output.is_mask && channel < channels.rows(); ++channel) {
+      means.push_back(channels.row(channel).mean());
     }
     values = values.subspan(channels.size());
   }

@@ -25,8 +25,8 @@ std::vector<double> apply_outputs(const Graph& graph, std::span<const model::Out
 std::vector<double> compute_scores(const Graph& graph, std::span<const model::OutputDescription> outputs,
                                    std::vector<double> logits);
 
-// The mean of each channel of each output. `values` are the result of apply_outputs().
-std::vector<double> compute_channel_means(const Graph& graph, std::span<const double> values);
+// The mean of each channel of each mask. `values` are the result of apply_outputs().
+std::vector<double> compute_mask_means(const Graph& graph, std::span<const double> values);
 
 using GradientVisitor = std::function<void(NodeIndex, const Matrix&)>;
 

@@ -9,6 +9,12 @@ using Form = ActivationFunction::Form;
 constexpr double kAsymptoteStart = 256;
 constexpr int kProbesPerOctave = 32;
 constexpr int kProbeOctaveCount = 24;
+// The asymptotes must hold up to 2^96. Exporters write limits from 1e30 on for no limit.
+constexpr int kMaxProbeExponent = 96;
+constexpr int kMinSwitchExponent = -16;
+constexpr int kSwitchBisectionCount = 48;
+// Relative to the input: what terms that cancel leave in double precision.
+constexpr double kCancellationError = 1e-14;
 // These are relative to the largest residual. A rectifier's table may extend to twice its width.
 constexpr double kRectifierTail = 3e-4;
 constexpr double kSaturatingTail = 1e-5;
@@ -17,8 +23,41 @@ constexpr double kNegligibleValue = 1e-7;
 // With a largest residual of 1, a sigmoid's input and result then need about the same step.
 constexpr double kSaturatingWidth = 4;
 
-std::vector<double> list_probes() {
+// The powers of two with both signs, in ascending order.
+std::vector<double> list_octaves() {
+  std::vector<double> octaves;
+  for (int exponent = kMinSwitchExponent; exponent <= kMaxProbeExponent; ++exponent) {
+    octaves.insert(octaves.end(), {std::ldexp(1, exponent), std::ldexp(-1, exponent)});
+  }
+  std::ranges::sort(octaves);
+  return octaves;
+}
+
+// The inputs at which one of `switches` changes its sign.
+std::vector<double> find_transitions(std::span<const ScalarFunction> switches) {
+  const std::vector<double> octaves = list_octaves();
+  std::vector<double> transitions;
+  for (const ScalarFunction& function : switches) {
+    for (size_t index = 1; index < octaves.size(); ++index) {
+      double begin = octaves[index - 1];
+      double end = octaves[index];
+      if (const bool is_positive = function(end) > 0; (function(begin) > 0) != is_positive) {
+        for (int step = 0; step < kSwitchBisectionCount; ++step) {
+          const double middle = (begin + end) / 2;
+          ((function(middle) > 0) == is_positive ? end : begin) = middle;
+        }
+        transitions.push_back(end);
+      }
+    }
+  }
+  return transitions;
+}
+
+// A peak that is narrower than the distance of the regular probes has one of the `transitions`.
+std::vector<double> list_probes(std::span<const double> transitions) {
   std::vector<double> probes = {0};
+  std::ranges::copy_if(transitions, std::back_inserter(probes),
+                       [](double input) { return std::abs(input) <= 2 * kAsymptoteStart; });
   for (int index = 0; index < kProbeOctaveCount * kProbesPerOctave; ++index) {
     const double magnitude = 2 * kAsymptoteStart * std::exp2(-static_cast<double>(index) / kProbesPerOctave);
     probes.insert(probes.end(), {magnitude, -magnitude});
@@ -43,7 +82,8 @@ double round_coefficient(double value) {
 // function(x) = offset + slope * x + rectifier_factor * max(x, 0) + the residual, which is 0 far below 0.
 struct Decomposition {
   const ScalarFunction& function;
-  const std::vector<double> probes = list_probes();
+  const std::vector<double> transitions;
+  const std::vector<double> probes = list_probes(transitions);
   const double slope =
       round_coefficient((function(-kAsymptoteStart) - function(-2 * kAsymptoteStart)) / kAsymptoteStart);
   const double offset = round_coefficient(function(-kAsymptoteStart) + slope * kAsymptoteStart);
@@ -62,6 +102,19 @@ struct Decomposition {
       largest = std::isnan(magnitude) ? INFINITY : std::max(largest, magnitude);
     }
     return largest;
+  }
+
+  // Whether the residual stays within `tolerance` of its limits beyond the probes. Where the function overflows, so
+  // does the float model.
+  bool keeps_asymptotes(double tolerance) const {
+    const auto is_on_asymptote = [&](double input) {
+      const double start = std::copysign(kAsymptoteStart, input);
+      const double deviation = std::abs(compute_residual(input) - compute_residual(start));
+      const double slope_error = kNegligibleValue * (std::abs(slope) + std::abs(rectifier_factor));
+      return std::abs(input) <= kAsymptoteStart || !std::isfinite(deviation) ||
+             deviation <= tolerance + (slope_error + kCancellationError) * std::abs(input);
+    };
+    return std::ranges::all_of(list_octaves(), is_on_asymptote) && std::ranges::all_of(transitions, is_on_asymptote);
   }
 
   // On the side of `sign`, the distance from 0 beyond which the residual changes by at most `tolerance`.
@@ -115,10 +168,10 @@ std::optional<NodeIndex> add_table(Graph& graph, const std::string& name, NodeIn
 }  // namespace
 
 std::optional<NodeIndex> add_scalar_function(Graph& graph, const std::string& name, NodeIndex input,
-                                             const ScalarFunction& function) {
-  const Decomposition parts{function};
+                                             const ScalarFunction& function, std::span<const ScalarFunction> switches) {
+  const Decomposition parts{function, find_transitions(switches)};
   const double magnitude = parts.find_largest([&](double probe) { return parts.compute_residual(probe); });
-  if (!std::isfinite(magnitude)) {
+  if (!std::isfinite(magnitude) || !parts.keeps_asymptotes(kRectifierTail * magnitude + kNegligibleValue)) {
     return std::nullopt;
   }
   const bool has_table = magnitude > kNegligibleValue;

@@ -71,6 +71,9 @@ struct GraphNode {
   // other taps have the weight 0.
   std::optional<double> sample_offset;
   std::shared_ptr<const ActivationFunction> function;  // Of a kFunction.
+  // The kFunction belongs to a Softmax on shares: it gives the probabilities if it saturates, and is otherwise a step
+  // of the logarithm of their denominator.
+  bool is_softmax_part = false;
   // Of a kResampling.
   AxisMap row_map;
   AxisMap column_map;
@@ -109,7 +112,7 @@ struct GraphNode {
 struct GraphOutput {
   std::string name;
   NodeIndex node = 0;
-  // The Softmax or Sigmoid that the ONNX graph applies to the node.
+  // The Softmax or Sigmoid that the ONNX graph applies to the node. kNone: the node follows one, so it is no logit.
   std::optional<model::OutputActivation> activation;
   std::vector<model::ScoreFunction> score_functions;  // As in model::OutputDescription.
   // Of a class activation map: the label of its first channel.
@@ -124,6 +127,14 @@ struct GraphOutput {
   bool is_precise_when_empty = false;
   // A segmentation mask. The scores' tolerance applies to each of its cells.
   bool is_mask = false;
+  // The node's own values are probabilities. See classify_outputs().
+  bool is_activated_by_servers = false;
+  bool has_exclusive_classes = false;  // The channels are the classes of a Softmax.
+
+  bool has_client_activation() const {
+    return activation.value_or(model::OutputActivation::kNone) != model::OutputActivation::kNone;
+  }
+  bool has_probabilities() const { return has_client_activation() || is_activated_by_servers; }
 };
 
 // Node 0 is the only input.
@@ -165,6 +176,10 @@ struct Graph {
   // Whether a node is a smooth activation or a product, whose ranges often need more than 32 bits.
   bool has_spline_or_product() const;
   bool is_map(const GraphOutput& output) const { return nodes[output.node].get_position_count() > 1; }
+  bool has_input_resolution(const GraphOutput& output) const {
+    const ring::Shape& shape = nodes[output.node].shape;
+    return shape.height == nodes[0].shape.height && shape.width == nodes[0].shape.width;
+  }
   // The outputs before the first map.
   std::span<const GraphOutput> get_score_outputs() const;
   // Whether a window of a convolution or a pool extends beyond its input.

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "compiler/output_kinds.h"
 #include "compiler/score_analysis.h"
+#include "model/masks.h"
 #include "model/result_policy.h"
 
 namespace twinfer::compiler {
@@ -21,6 +23,11 @@ constexpr double kEmptyMapPeak = 1e-3;
 // Each of a mask's thousands of uncertain cells can miss the tolerance, which takes 6 deviations instead of a
 // score's 4.4.
 constexpr double kMaskErrorWeight = 1.4;
+// After its activation, a mask's cells can be means of certain and uncertain values. Their errors are then about half
+// of those of a cell whose values are all uncertain.
+constexpr double kInterpolatedMaskSlope = 2;
+// Its square is a normal double.
+constexpr double kMinMaskProbability = 1e-100;
 
 bool has_one_position(const GraphNode& node) { return node.get_position_count() == 1; }
 
@@ -155,96 +162,10 @@ MapValues compute_cell_gradients(const GraphOutput& map, const MapValues& cells,
   if (map.activation == model::OutputActivation::kSoftmax) {
     gradients = -(cells.colwise() * values);
   }
-  gradients.col(channel) = map.activation ? Eigen::ArrayXd(values * (1 - values)) : Eigen::ArrayXd::Ones(values.size());
+  // If the servers apply a mask's activation, the same weights select the cells at the decision boundary.
+  const bool has_slopes = map.has_client_activation() || map.is_mask;
+  gradients.col(channel) = has_slopes ? Eigen::ArrayXd(values * (1 - values)) : Eigen::ArrayXd::Ones(values.size());
   return gradients;
-}
-
-// What a node's first position reads along one axis, in input pixels, on the paths from the input to that node. Each
-// member has the smallest and the largest value of any path.
-struct ReceptiveField {
-  Eigen::Array2d first_pixel{0, 0};
-  Eigen::Array2d last_pixel{0, 0};
-  Eigen::Array2d step{1, 1};  // To the node's next position.
-  // Whether all positions read the same pixels, as a channel's scale in squeeze-and-excitation does.
-  bool is_global = false;
-};
-
-ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, uint32_t ring::Shape::*side) {
-  const auto merge_ranges = [](const Eigen::Array2d& left, const Eigen::Array2d& right) {
-    return Eigen::Array2d(std::min(left[0], right[0]), std::max(left[1], right[1]));
-  };
-  const bool is_row = side == &ring::Shape::height;
-  std::vector<ReceptiveField> fields(1);
-  for (const GraphNode& node : std::span(graph.nodes).subspan(1, target)) {
-    ReceptiveField field = fields[node.inputs[0]];
-    if (node.kind == NodeKind::kGrouping && node.is_reversed) {
-      NodeIndex source = node.inputs[0];
-      while (graph.nodes[source].kind != NodeKind::kGrouping) {
-        source = graph.nodes[source].inputs[0];
-      }
-      fields.push_back(fields[graph.nodes[source].inputs[0]]);
-      continue;
-    }
-    for (const NodeIndex input : node.inputs) {
-      if (const ReceptiveField& other = fields[input]; field.is_global) {
-        field = other;
-      } else if (!other.is_global) {
-        field = {merge_ranges(field.first_pixel, other.first_pixel), merge_ranges(field.last_pixel, other.last_pixel),
-                 merge_ranges(field.step, other.step)};
-      }
-    }
-    const ring::WindowAxis& axis = is_row ? node.window.rows : node.window.columns;
-    const AxisMap& map = is_row ? node.row_map : node.column_map;
-    const std::optional<double> offset = axis.size > 1 ? node.sample_offset : std::nullopt;
-    field.first_pixel += field.step * (map.offset + offset.value_or(0) - axis.pad_begin);
-    field.last_pixel += field.step * (map.offset + offset.value_or(axis.dilation * (axis.size - 1)) - axis.pad_begin);
-    field.step *= axis.stride * map.step;
-    field.is_global = field.is_global || node.shape.*side == 1 || node.kind == NodeKind::kFlattening;
-    fields.push_back(field);
-  }
-  return fields.back();
-}
-
-bool has_input_resolution(const Graph& graph, const GraphOutput& map) {
-  const ring::Shape& shape = graph.nodes[map.node].shape;
-  return shape.height == graph.nodes[0].shape.height && shape.width == graph.nodes[0].shape.width;
-}
-
-// Maps of probabilities are masks if the graph has no scores, if it upsamples them to the input's resolution, or if
-// they have that resolution and many cells. The client then computes an activation that the graph omits. Other values
-// have no threshold, so they are heat maps.
-Status select_masks(Graph& graph, std::span<const model::OutputActivation> declared) {
-  const size_t score_output_count = graph.get_score_outputs().size();
-  size_t element_count = 0;
-  for (const GraphOutput& output : graph.outputs) {
-    element_count += graph.nodes[output.node].shape.get_element_count();
-  }
-  const bool has_upsampling = std::ranges::any_of(
-      graph.nodes, [](const GraphNode& node) { return node.row_map.step > 0 && node.row_map.step < 1; });
-  const auto maps = std::span(graph.outputs).subspan(score_output_count);
-  for (size_t index = score_output_count; GraphOutput & map : maps) {
-    const bool needs_mask =
-        score_output_count == 0 || (element_count > model::kMaxOutputElementCount && has_input_resolution(graph, map));
-    if (!map.activation && (declared.size() == graph.outputs.size() || (needs_mask && declared.size() == 1))) {
-      const model::OutputActivation activation = declared[index % declared.size()];
-      map.activation = activation == model::OutputActivation::kNone ? std::nullopt : std::optional(activation);
-    }
-    ++index;
-    if (map.activation == model::OutputActivation::kSoftmax && graph.nodes[map.node].shape.channel_count == 1) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "output '{}' has one channel, whose softmax is always 1; give it a sigmoid", map.name);
-    }
-    if (score_output_count == 0 && !map.activation) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "output '{}' is a mask, and ends without a Softmax or Sigmoid. Give --output-activation sigmoid or softmax "
-          "for it",
-          map.name);
-    }
-    map.is_mask = map.activation && (needs_mask || (has_input_resolution(graph, map) && has_upsampling));
-  }
-  std::stable_partition(maps.begin(), maps.end(), [](const GraphOutput& map) { return !map.is_mask; });
-  return {};
 }
 
 }  // namespace
@@ -299,39 +220,11 @@ std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput
   for (size_t channel = 0; channel_count > 1 && channel < channel_count; ++channel) {
     names[channel] += fmt::format("_{}", channel);
   }
-  if (map.is_mask && map.activation == model::OutputActivation::kSoftmax) {
-    names[0] = is_only_map ? "background" : names[0];
+  const auto has_background = [](const GraphOutput& output) { return output.is_mask && output.has_exclusive_classes; };
+  if (has_background(map) && std::ranges::find_if(graph.outputs, has_background)->name == map.name) {
+    names[0] = model::kBackgroundLabel;
   }
   return names;
-}
-
-Result<imaging::ImageRegion> find_map_region(const Graph& graph, const GraphOutput& map) {
-  const auto find_range = [&](uint32_t ring::Shape::*side) -> Result<imaging::AxisRange> {
-    const uint32_t cell_count = graph.nodes[map.node].shape.*side;
-    if (cell_count == 1) {
-      return imaging::AxisRange();
-    }
-    const ReceptiveField field = find_receptive_field(graph, map.node, side);
-    // A decoder's branches have many offsets, and its training has aligned their sum with the image.
-    if (map.is_mask && has_input_resolution(graph, map) && field.step.minCoeff() > 0) {
-      return imaging::AxisRange();
-    }
-    const double step = field.step[0];
-    if (field.is_global || step <= 0 || std::abs(field.step[1] - step) > 1e-9 * step ||
-        field.first_pixel[1] - field.last_pixel[0] > 2 * step) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "heat map '{}' has no position on the image: its cells combine branches that differ in scale "
-                        "or direction, or "
-                        "that lie more than two cells apart. Output the map of one branch, or omit --heat-maps",
-                        map.name);
-    }
-    const double center = (field.first_pixel[0] + field.last_pixel[1]) / 2;
-    const double pixel_count = graph.nodes[0].shape.*side;
-    return imaging::AxisRange{(center + 0.5 - step / 2) / pixel_count, cell_count * step / pixel_count};
-  };
-  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange rows, find_range(&ring::Shape::height));
-  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange columns, find_range(&ring::Shape::width));
-  return imaging::ImageRegion{rows, columns};
 }
 
 std::vector<std::pair<size_t, size_t>> list_map_offsets(const Graph& graph) {
@@ -353,8 +246,14 @@ Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, E
   if (map.is_precise_when_empty && generator() % 2 == 0) {
     cells = lower_sigmoid_map(cells);
   }
+  if (map.is_mask) {
+    cells = cells.max(kMinMaskProbability).min(1 - std::numeric_limits<double>::epsilon());
+  }
   MapValues direction = compute_cell_gradients(map, cells, channel);
-  const double max_slope = direction.col(channel).maxCoeff();
+  // A mask counts as if its least certain cells were at the decision boundary, since calibration may lack its finding.
+  const double max_slope = !map.is_mask                  ? direction.col(channel).maxCoeff()
+                           : map.is_activated_by_servers ? kInterpolatedMaskSlope
+                                                         : kMaxProbabilitySlope;
   // The cells that a ReLU or a clip holds at one value have no error, and together count as one cell.
   for (const double limit : {cells.col(channel).minCoeff(), cells.col(channel).maxCoeff()}) {
     const auto is_at_limit = (cells.col(channel) == limit).eval();

@@ -26,9 +26,6 @@ double get_map_floor(const GraphOutput& map);
 std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput& map,
                                            std::span<const std::string> labels);
 
-// See model::OutputDescription::map_region. Fails if a cell combines separate parts of the input.
-Result<imaging::ImageRegion> find_map_region(const Graph& graph, const GraphOutput& map);
-
 // For each map, its index in `graph.outputs` and the index of its first element among those of all outputs.
 std::vector<std::pair<size_t, size_t>> list_map_offsets(const Graph& graph);
 

@@ -1,8 +1,10 @@
 #include "compiler/model_description.h"
-#include "compiler/heat_maps.h"
 
 #include <cmath>
 
+#include "compiler/heat_maps.h"
+#include "compiler/map_geometry.h"
+#include "compiler/output_kinds.h"
 #include "model/masks.h"
 
 namespace twinfer::compiler {
@@ -102,9 +104,7 @@ Result<model::OutputActivation> select_activation(const Graph& graph, size_t out
     const bool is_for_other_outputs =
         !is_per_output && std::ranges::any_of(outputs, [](const GraphOutput& other) { return !other.activation; });
     if (activation != output.activation && !is_for_other_outputs) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "output '{}' ends in its own Softmax or Sigmoid, which differs from --output-activation",
-                        output.name);
+      return make_own_activation_error(output);
     }
     return *output.activation;
   }
@@ -129,8 +129,7 @@ Result<model::OutputActivation> select_activation(const Graph& graph, size_t out
 Status check_probability_thresholds(const Graph& graph, const model::Manifest& manifest) {
   for (size_t index = 0, label_index = 0; label_index < manifest.thresholds.size(); ++index) {
     const model::OutputDescription& output = manifest.outputs[index];
-    const bool has_probabilities =
-        output.activation != model::OutputActivation::kNone && output.score_functions.empty();
+    const bool has_probabilities = output.has_probabilities() && output.score_functions.empty();
     for (size_t count = graph.nodes[graph.outputs[index].node].shape.channel_count; count > 0; --count, ++label_index) {
       if (const double threshold = manifest.thresholds[label_index].value_or(0);
           has_probabilities && (threshold < 0 || threshold > 1)) {
@@ -187,7 +186,8 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
                            .eligibility = options.eligibility,
                            .thresholds = options.thresholds,
                            .vendor = options.vendor,
-                           .intended_use = options.intended_use};
+                           .intended_use = options.intended_use,
+                           .compiler_release = TWINFER_VERSION};
   manifest.preprocessing.height = shape.height;
   manifest.preprocessing.width = shape.width;
   manifest.preprocessing.channel_count = shape.channel_count;
@@ -195,8 +195,10 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
   for (size_t index = 0; index < graph.get_score_outputs().size(); ++index) {
     const GraphOutput& output = graph.outputs[index];
     TWINFER_ASSIGN_OR_RETURN(const auto activation, select_activation(graph, index, options.output_activations));
-    manifest.outputs.push_back(
-        {.name = output.name, .activation = activation, .score_functions = output.score_functions});
+    manifest.outputs.push_back({.name = output.name,
+                                .activation = activation,
+                                .score_functions = output.score_functions,
+                                .is_activated_by_servers = output.is_activated_by_servers});
     class_count += graph.nodes[output.node].shape.get_element_count();
   }
   const auto maps = std::span(graph.outputs).subspan(manifest.outputs.size());
@@ -222,8 +224,9 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
     manifest.outputs.push_back({.name = map.name,
                                 .activation = map.activation.value_or(model::OutputActivation::kNone),
                                 .map_labels = select_map_labels(graph, map, manifest.labels),
-                                .map_region = region});
-    manifest.outputs.back().is_mask = map.is_mask;
+                                .map_region = region,
+                                .is_mask = map.is_mask,
+                                .is_activated_by_servers = map.is_activated_by_servers});
   }
   TWINFER_RETURN_IF_ERROR(rename_masks(manifest, mask_labels));
   TWINFER_RETURN_IF_ERROR(model::validate_result_description(manifest));

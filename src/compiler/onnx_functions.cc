@@ -81,6 +81,35 @@ std::optional<ScalarFunction> find_piecewise_linear_function(const OnnxNode& nod
   return std::nullopt;
 }
 
+// The inputs at which the function of find_unary_function() has its kinks or its transition.
+std::vector<double> list_switch_levels(const OnnxNode& node) {
+  const std::string& type = node.proto.op_type();
+  if (type == "Clip") {
+    return {*node.get_scalar(1, node.get_float("min", -INFINITY)),
+            *node.get_scalar(2, node.get_float("max", INFINITY))};
+  }
+  if (type == "HardSigmoid") {
+    const double slope = node.get_float("alpha", 0.2);
+    const double offset = node.get_float("beta", 0.5);
+    return {-offset / slope, (1 - offset) / slope};
+  }
+  return {0};
+}
+
+// The switches of `operation` itself, which has these `operands`.
+std::vector<ScalarFunction> list_operation_switches(ScalarOperation operation,
+                                                    const std::vector<ScalarFunction>& operands) {
+  using enum ScalarOperation;
+  if (operation == kMaximum || operation == kMinimum) {
+    return {[operands](double value) { return operands[0](value) - operands[1](value); }};
+  }
+  return operation == kAdd || operation == kSubtract || operation == kNegate ? std::vector<ScalarFunction>() : operands;
+}
+
+ScalarFunction compose_functions(ScalarFunction outer, ScalarFunction inner) {
+  return [outer = std::move(outer), inner = std::move(inner)](double value) { return outer(inner(value)); };
+}
+
 // Whether affine maps and ReLUs compute the operation. Nothing if it is not continuous.
 std::optional<bool> is_piecewise_linear(ScalarOperation operation, bool is_left_constant, bool is_right_constant) {
   using enum ScalarOperation;
@@ -152,13 +181,18 @@ bool FunctionTracker::add_node(const OnnxNode& node) {
     result.step_count += operand.step_count;
     result.is_deferred = result.is_deferred || find_deferred(names[index]) != nullptr;
     operands.push_back(std::move(operand.function));
+    std::ranges::move(operand.switches, std::back_inserter(result.switches));
   }
   if (result.step_count > kMaxExpressionStepCount) {
     return false;
   }
   if (unary_function) {
-    result.function = [outer = *unary_function, inner = operands[0]](double value) { return outer(inner(value)); };
+    result.function = compose_functions(*unary_function, operands[0]);
+    for (const double level : list_switch_levels(node)) {
+      result.switches.push_back(compose_functions([level](double value) { return value - level; }, operands[0]));
+    }
   } else {
+    std::ranges::copy(list_operation_switches(operation->second, operands), std::back_inserter(result.switches));
     result.function = [outer = operation->second, operands](double value) {
       return model::apply_operation(outer, operands[0](value), operands.size() > 1 ? operands[1](value) : 0, 0);
     };
@@ -195,9 +229,11 @@ FunctionTracker::Expression FunctionTracker::compose_steps(std::string name, con
   Expression result{argument, std::identity(), 0};
   while (name != argument && result.step_count <= kMaxExpressionStepCount) {
     const Expression& step = expressions_.at(name);
-    result.function = [outer = std::move(result.function), inner = step.function](double value) {
-      return outer(inner(value));
-    };
+    result.function = compose_functions(std::move(result.function), step.function);
+    for (ScalarFunction& function : result.switches) {
+      function = compose_functions(std::move(function), step.function);
+    }
+    std::ranges::copy(step.switches, std::back_inserter(result.switches));
     result.step_count += step.step_count;
     name = step.argument;
   }

@@ -23,6 +23,8 @@ class FunctionTracker {
     size_t step_count = 1;
     // Whether it needs a table. Its node is then imported only once another kind of node reads it.
     bool is_deferred = false;
+    // Functions of `argument` whose zeros are the kinks and transitions of the steps.
+    std::vector<ScalarFunction> switches;
   };
 
   // Records the result of `node` if it is an expression, and returns whether it is deferred. Each of the node's

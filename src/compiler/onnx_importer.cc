@@ -14,6 +14,7 @@
 #include "compiler/onnx_masks.h"
 #include "compiler/onnx_normalization_patterns.h"
 #include "compiler/onnx_operators.h"
+#include "compiler/output_kinds.h"
 #include "compiler/score_analysis.h"
 #include "compiler/transposition.h"
 
@@ -121,6 +122,7 @@ class Importer {
     if (is_transposed_) {
       transpose_graph(graph_);
     }
+    classify_outputs(graph_);
     return std::move(graph_);
   }
 
@@ -270,7 +272,8 @@ class Importer {
     const FunctionTracker::Expression& expression = *function_tracker_.find_deferred(proto.output(0));
     const auto& argument = std::get<TensorValue>(values_.at(expression.argument));
     const size_t first_new_node = graph_.nodes.size();
-    const std::optional<NodeIndex> result = add_scalar_function(graph_, name, argument.node, expression.function);
+    const std::optional<NodeIndex> result =
+        add_scalar_function(graph_, name, argument.node, expression.function, expression.switches);
     if (!result) {
       return apply_importer(proto, name);
     }
@@ -426,7 +429,7 @@ class Importer {
     if (same_node != graph_.outputs.end() && !same_node->activation) {
       graph_.outputs.erase(same_node);
     }
-    if (!output.activation && !graph_.is_map(output) && classifier_.is_probability(name)) {
+    if (!output.activation && classifier_.is_probability(name)) {
       output.activation = model::OutputActivation::kNone;  // The servers have applied it.
     }
     graph_.outputs.push_back(std::move(output));

@@ -179,12 +179,17 @@ Result<Value> import_log_sum_exp(const OnnxNode& node, Graph& graph) {
 
 Result<NodeIndex> add_softmax(const OnnxNode& node, Graph& graph, NodeIndex input, bool is_logarithm) {
   const uint32_t class_count = graph.nodes[input].shape.channel_count;
+  const size_t first_new_node = graph.nodes.size();
   TWINFER_ASSIGN_OR_RETURN(const NodeIndex total, add_log_sum_exp(node, graph, input, &ring::Shape::channel_count));
   const NodeIndex logarithms = graph.add_sum(
       node.name, input, graph.add_channel_map(node.name + "/negate", total, -Matrix::Ones(1, class_count)));
-  return is_logarithm ? logarithms : *add_scalar_function(graph, node.name, logarithms, [](double value) {
-    return std::exp(std::min(value, 0.0));
-  });
+  const auto compute_probability = [](double value) { return std::exp(std::min(value, 0.0)); };
+  const NodeIndex result =
+      is_logarithm ? logarithms : *add_scalar_function(graph, node.name, logarithms, compute_probability);
+  for (GraphNode& part : std::span(graph.nodes).subspan(first_new_node)) {
+    part.is_softmax_part = part.kind == NodeKind::kFunction;
+  }
+  return result;
 }
 
 OperatorImporters list_normalization_importers() {

@@ -36,7 +36,13 @@ Result<std::vector<double>> read_resize_factors(const OnnxNode& node, const Dime
       normalize_axes(node.get_integers("axes", create_sequence(0, std::ssize(dimensions))), dimensions.size()));
   const bool has_sizes = has_resize_sizes(node);
   const size_t scales_index = node.opset < 11 ? 1 : 2;
-  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(has_sizes ? 3 : scales_index));
+  ConstantValue listed_scales;  // Of an Upsample before opset 9.
+  const ConstantValue* constant = &listed_scales;
+  if (const auto* attribute = node.find_attribute("scales"); attribute != nullptr && node.opset < 9) {
+    listed_scales.elements.assign(attribute->floats().begin(), attribute->floats().end());
+  } else {
+    TWINFER_ASSIGN_OR_RETURN(constant, node.get_constant(has_sizes ? 3 : scales_index));
+  }
   if (constant->elements.size() != axes.size()) {
     return make_model_error("scales or sizes has {} values, expected {}", constant->elements.size(), axes.size());
   }
@@ -116,6 +122,10 @@ Result<AxisMap> read_resize_map(const OnnxNode& node, int64_t size, double facto
   const std::string coordinates =
       is_legacy ? "asymmetric" : node.get_string("coordinate_transformation_mode", "half_pixel");
   const std::string rounding = is_legacy ? "floor" : node.get_string("nearest_mode", "round_prefer_floor");
+  const double step = size == 1                                           ? 0
+                      : coordinates == "align_corners" && output_size > 1 ? (input_size - 1) / (output_size - 1)
+                                                                          : factor;
+  double offset_sum = 0;
   std::vector<double> positions;
   for (int index = 0; index < output_size; ++index) {
     TWINFER_ASSIGN_OR_RETURN(double position,
@@ -134,10 +144,12 @@ Result<AxisMap> read_resize_map(const OnnxNode& node, int64_t size, double facto
       }
       position = static_cast<double>(nearest);
     }
+    offset_sum += position - index * step;
     positions.push_back(std::clamp(position, 0.0, input_size - 1));
   }
-  const double step = size == 1 ? 0 : input_size / output_size;
-  return create_interpolation_map(positions, size == 1 ? 0 : (step - 1) / 2, step);
+  AxisMap map = create_interpolation_map(positions, size == 1 ? 0 : offset_sum / output_size, step);
+  map.is_resize = true;
+  return map;
 }
 
 // A Resize is a convolution if every output has the same weights. With a power of two, its coordinates are also exact
@@ -177,6 +189,14 @@ Result<Value> import_resize(const OnnxNode& node, Graph& graph) {
     }
   }
   TWINFER_ASSIGN_OR_RETURN(tensor, resample_axes(node, graph, tensor, maps));
+  // ONNX Runtime copies a tensor that keeps its shape, and with antialias each axis that keeps its size.
+  for (const auto& [axis, map] : maps) {
+    if (factors[axis] != 1 && dimensions[axis] > 1 && tensor.dimensions[axis] == dimensions[axis] &&
+        (tensor.dimensions == dimensions || node.get_integer("antialias", 0) != 0)) {
+      return make_model_error("runtimes disagree on the scale {:g}, which leaves axis {} at {} elements; set it to 1",
+                              1 / factors[axis], axis, dimensions[axis]);
+    }
+  }
   return Value(std::move(tensor));
 }
 

@@ -62,14 +62,16 @@ Result<std::vector<double>> PipelineSearch::compute_scan_scores(const Changes& c
     std::vector<double> logits = collect_logits(
         graph,
         evaluate_graph(graph, Matrix::Map(values.data(), input.get_position_count(), input.shape.channel_count)));
-    if (manifest.labels.empty()) {
-      logits = compute_channel_means(graph, apply_outputs(graph, manifest.outputs, std::move(logits)));
-    }
+    // Only the scores keep their logits, since a hypothesis can change their activations.
+    const std::vector<double> means = compute_mask_means(graph, apply_outputs(graph, manifest.outputs, logits));
+    logits.resize(manifest.labels.size());
+    logits.insert(logits.end(), means.begin(), means.end());
     lock.lock();
     logits_by_input_.emplace(key, std::move(logits));
   }
-  const std::vector<double>& result = logits_by_input_.at(key);
-  return manifest.labels.empty() ? result : compute_scores(graph, manifest.outputs, result);
+  std::vector<double> result = logits_by_input_.at(key);
+  std::ranges::copy(compute_scores(graph, manifest.outputs, result), result.begin());
+  return result;
 }
 
 std::vector<Result<std::vector<double>>> PipelineSearch::compute_declared_scores() {

@@ -5,6 +5,9 @@
 
 namespace twinfer::compiler {
 
+// Of a probability by its log-odds.
+inline constexpr double kMaxProbabilitySlope = 0.25;
+
 // The magnitude of the score's derivative by the log-odds, at `probability`. At a kink, that of the steeper side.
 double compute_score_slope(const model::ScoreFunction& function, double probability);
 double compute_max_score_slope(const model::ScoreFunction& function);

@@ -15,7 +15,6 @@ using model::OutputActivation;
 
 // The assumed fraction of scans with a score at its decision boundary, in addition to those that calibration has.
 constexpr double kBoundaryFraction = 0.02;
-constexpr double kMaxProbabilitySlope = 0.25;
 // The share of the draws that ignores the slopes, so that every branch of the graph gets a measured effect.
 constexpr double kUniformShare = 0.25;
 // The norm of a pseudorandom part of the direction, which does so for outputs with more scores than there are scans.

@@ -1,6 +1,7 @@
 #include "compiler/sensitivity.h"
 
 #include "base/worker_pool.h"
+#include "compiler/decision_nodes.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/rewrites.h"
 
@@ -94,8 +95,12 @@ class SensitivityMeter {
 
  private:
   void measure_scan(size_t scan, std::optional<size_t> slot) {
-    const std::vector<Matrix> tensors = evaluate_graph(graph_, inputs_.create_input(scan));
     std::mt19937 generator(scan);
+    // A validation scan's predicted error is compared with its real one, so it stays as it is.
+    const std::vector<Matrix> tensors =
+        slot && !decisions_.empty() && generator() % 2 == 0
+            ? evaluate_at_boundaries(graph_, decisions_, inputs_.create_input(scan), generator)
+            : evaluate_graph(graph_, inputs_.create_input(scan));
     result_.scores[scan] = draw_score(graph_, outputs_, collect_logits(graph_, tensors), scan, generator);
     propagate_gradients(
         graph_, tensors, result_.scores[scan].direction, kInactiveSlopes,
@@ -137,6 +142,7 @@ class SensitivityMeter {
   const Ranges& ranges_;
   const CalibrationInputs& inputs_;
   std::vector<NodeIndex> roots_;
+  std::vector<DecisionNode> decisions_ = find_decision_nodes(graph_);
 
   Sensitivity result_;
 };

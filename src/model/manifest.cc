@@ -102,6 +102,10 @@ Status validate_outputs(const Manifest& manifest) {
                         "output '{}' has {} score functions, but may have 1 or {}, and only after an activation",
                         output.name, count, element_count);
     }
+    if (output.is_activated_by_servers && output.activation != OutputActivation::kNone) {
+      return make_error(ErrorCode::kInvalidArgument, "output '{}' has probabilities, and a second activation",
+                        output.name);
+    }
     for (const ScoreFunction& function : output.score_functions) {
       TWINFER_RETURN_IF_ERROR(validate_score_function(function));
     }
@@ -162,7 +166,7 @@ void append_heat_maps(const OutputDescription& output, const ring::Shape& shape,
                       std::vector<HeatMap>& maps) {
   for (size_t channel = 0; channel < shape.channel_count; ++channel) {
     HeatMap map = {output.map_labels[channel], shape.height, shape.width, output.map_region};
-    map.has_probabilities = output.activation != OutputActivation::kNone;
+    map.has_probabilities = output.has_probabilities();
     for (size_t index = channel; index < values.size(); index += shape.channel_count) {
       map.values.push_back(values[index]);
     }
@@ -264,6 +268,7 @@ Status validate_result_description(const Manifest& manifest) {
 
 Status validate_manifest(const Manifest& manifest) {
   TWINFER_RETURN_IF_ERROR(validate_model_name(manifest.name));
+  TWINFER_RETURN_IF_ERROR(validate_text("the compiler's release", manifest.compiler_release));
   for (const Node& node : manifest.program.nodes) {
     TWINFER_RETURN_IF_ERROR(validate_text("a node's name", node.name));
   }
@@ -372,6 +377,9 @@ void convert_to_scores(const OutputDescription& output, std::span<double> values
   for (size_t offset = 0; offset < values.size(); offset += class_count) {
     apply_activation(output.activation, values.subspan(offset, class_count));
   }
+  if (output.is_activated_by_servers) {
+    std::ranges::transform(values, values.begin(), [](double value) { return std::min(std::max(value, 0.0), 1.0); });
+  }
   const std::vector<ScoreFunction>& functions = output.score_functions;
   for (size_t index = 0; !functions.empty() && index < values.size(); ++index) {
     values[index] = evaluate_score_function(functions[index % functions.size()], values[index]);
@@ -394,7 +402,7 @@ Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t>
     if (output.map_labels.empty()) {
       prediction.logits.insert(prediction.logits.end(), logits.begin(), logits.end());
       prediction.scores.insert(prediction.scores.end(), scores.begin(), scores.end());
-    } else {
+    } else if (!manifest.withholds_maps) {
       append_heat_maps(output, get_output_shape(manifest, index), scores,
                        output.is_mask ? prediction.masks : prediction.heat_maps);
     }
@@ -412,7 +420,7 @@ std::vector<bool> list_probability_flags(const Manifest& manifest) {
   std::vector<bool> flags;
   for (size_t index = 0; flags.size() < manifest.labels.size(); ++index) {
     flags.insert(flags.end(), get_output_shape(manifest, index).get_element_count(),
-                 manifest.outputs[index].activation != OutputActivation::kNone);
+                 manifest.outputs[index].has_probabilities());
   }
   return flags;
 }

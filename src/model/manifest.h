@@ -70,6 +70,10 @@ struct OutputDescription {
   // Whether the maps are segmentation masks: results of their own, with a probability for each cell. Such outputs
   // follow the heat maps, and need no scores before them. They may have one scale per channel.
   bool is_mask = false;
+  // The program's results are probabilities already, so `activation` is kNone. The client only clamps them to [0, 1].
+  bool is_activated_by_servers = false;
+
+  bool has_probabilities() const { return activation != OutputActivation::kNone || is_activated_by_servers; }
 };
 
 struct Manifest {
@@ -86,6 +90,9 @@ struct Manifest {
   // For the reader of a result. Either may be empty.
   std::string vendor;
   std::string intended_use;
+  std::string compiler_release;  // Empty up to release 0.3.0.
+  // Not stored: see has_miscompiled_map(). A prediction then has no heat maps and no masks.
+  bool withholds_maps = false;
 };
 
 // What the compiler has checked. Only the model file has it. All 0 in a file of format 1.

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "model/miscompiled_maps.h"
 #include "model/operations/definition.h"
 
 namespace twinfer::model {
@@ -167,6 +168,7 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
     }
     output.mutable_map_floors()->Assign(description.map_floors.begin(), description.map_floors.end());
     output.set_is_mask(description.is_mask);
+    output.set_is_activated_by_servers(description.is_activated_by_servers);
     for (const ScoreFunction& function : description.score_functions) {
       encode_score_function(function, *output.add_score_functions());
     }
@@ -177,6 +179,7 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
   }
   message.set_vendor(manifest.vendor);
   message.set_intended_use(manifest.intended_use);
+  message.set_compiler_release(manifest.compiler_release);
   return message;
 }
 
@@ -184,7 +187,9 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
   Manifest manifest{.name = message.name(),
                     .labels = {message.labels().begin(), message.labels().end()},
                     .vendor = message.vendor(),
-                    .intended_use = message.intended_use()};
+                    .intended_use = message.intended_use(),
+                    .compiler_release = message.compiler_release(),
+                    .withholds_maps = has_miscompiled_map(message)};
   for (const double threshold : message.thresholds()) {
     manifest.thresholds.push_back(std::isnan(threshold) ? std::nullopt : std::optional(threshold));
   }
@@ -212,6 +217,7 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
     manifest.outputs.back().map_labels = {output.map_labels().begin(), output.map_labels().end()};
     manifest.outputs.back().map_floors = {output.map_floors().begin(), output.map_floors().end()};
     manifest.outputs.back().is_mask = output.is_mask();
+    manifest.outputs.back().is_activated_by_servers = output.is_activated_by_servers();
     const auto& region = output.map_region();
     if (region.size() != (output.map_labels().empty() ? 0 : 4)) {
       return make_error(ErrorCode::kInvalidArgument, "map_region has {} values, expected 4 for a map", region.size());

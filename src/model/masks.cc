@@ -28,8 +28,7 @@ Status validate_masks(const Manifest& manifest) {
     TWINFER_RETURN_IF_ERROR(
         require_that(output.is_mask || sizes.mask_count == 0, "output '{}' follows a mask, but is none", output.name));
     TWINFER_RETURN_IF_ERROR(require_that(
-        !output.is_mask ||
-            (!output.map_labels.empty() && output.activation != OutputActivation::kNone && output.map_floors.empty()),
+        !output.is_mask || (!output.map_labels.empty() && output.has_probabilities() && output.map_floors.empty()),
         "the mask '{}' needs labels, a sigmoid or softmax, and no floors", output.name));
     if (output.map_labels.empty()) {
       sizes.score_count += get_output_shape(manifest, index).get_element_count();

@@ -12,7 +12,7 @@
 
 namespace twinfer::model {
 
-inline constexpr uint32_t kModelFormatVersion = 2;
+inline constexpr uint32_t kModelFormatVersion = 3;
 
 // The limit for model files and share files.
 inline constexpr size_t kMaxModelFileBytes = (size_t{1} << 30) + (size_t{2} << 20);

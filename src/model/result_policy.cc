@@ -2,16 +2,32 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+
+#include "model/ambiguous_windows.h"
 
 namespace twinfer::model {
 namespace {
 
+bool is_class_activation_map(const OutputDescription& map, const OutputDescription& scores) {
+  return scores.map_labels.empty() && scores.name + kClassActivationSuffix == map.name;
+}
+
+// Release 0.2.0 inverted the class activation map of a score that falls with its logit. Its programs differ from those
+// of release 0.2.1 only in secret weights, and later releases give every map a floor.
+bool may_be_inverted(const Manifest& manifest, const OutputDescription& output) {
+  const auto is_falling = [](const ScoreFunction& function) {
+    return evaluate_score_function(function, 1) < evaluate_score_function(function, 0);
+  };
+  return output.map_floors.empty() && std::ranges::any_of(manifest.outputs, [&](const OutputDescription& scores) {
+           return is_class_activation_map(output, scores) && std::ranges::any_of(scores.score_functions, is_falling);
+         });
+}
+
 // The channels of a softmax sum to 1, and a class activation map is linear in a whole layer's features. Any other map
 // can end in a ReLU or a Sigmoid, and a client does not know the program.
 bool lacks_floor(const Manifest& manifest, const OutputDescription& output) {
-  const auto is_source = [&](const OutputDescription& other) {
-    return other.map_labels.empty() && other.name + kClassActivationSuffix == output.name;
-  };
+  const auto is_source = [&](const OutputDescription& other) { return is_class_activation_map(output, other); };
   return !output.map_labels.empty() && !output.is_mask && output.map_floors.empty() &&
          output.activation != OutputActivation::kSoftmax && std::ranges::none_of(manifest.outputs, is_source);
 }
@@ -56,9 +72,10 @@ bool restrict_heat_maps(const Manifest& manifest, std::vector<HeatMap>& maps) {
     if (!output.map_floors.empty()) {
       clear_empty_maps({first_map, end_map}, output.map_floors);
     }
-    first_map = lacks_floor(manifest, output) ? maps.erase(first_map, end_map) : end_map;
+    const bool is_withheld = lacks_floor(manifest, output) || may_be_inverted(manifest, output);
+    first_map = is_withheld ? maps.erase(first_map, end_map) : end_map;
   }
-  return maps.size() < map_count;
+  return maps.size() < map_count || manifest.withholds_maps;
 }
 
 std::vector<std::string> list_empty_maps(std::span<const HeatMap> maps) {
@@ -78,10 +95,25 @@ std::string describe_out_of_range(const Manifest& manifest) {
       is_from_first_release(manifest) ? fmt::format(" {}", describe_compilation_advice(manifest)) : "");
 }
 
+Status check_model_is_usable(const Manifest& manifest) {
+  if (manifest.withholds_maps && manifest.labels.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the vendor must compile model {} again: an earlier release has given its mask a second "
+                      "activation",
+                      manifest.name);
+  }
+  return check_ambiguous_windows(manifest);
+}
+
 std::string describe_compilation_advice(const Manifest& manifest) {
   if (is_from_first_release(manifest)) {
     return "The vendor should compile this model again: with the ranges of release 0.1.0, ordinary images can get no "
            "score.";
+  }
+  if (manifest.withholds_maps ||
+      std::ranges::any_of(manifest.outputs, std::bind_front(may_be_inverted, std::cref(manifest)))) {
+    return "The vendor should compile this model again: an earlier release may have miscompiled its masks or heat "
+           "maps, so they are withheld.";
   }
   const bool withholds_maps = std::ranges::any_of(
       manifest.outputs, [&](const OutputDescription& output) { return lacks_floor(manifest, output); });

@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "imaging/content_checks.h"
-#include "model/ambiguous_windows.h"
 #include "model/normalization.h"
+#include "model/result_policy.h"
 
 namespace twinfer::model {
 namespace {
@@ -69,7 +69,7 @@ imaging::PixelTask create_pixel_task(const Manifest& manifest, bool needs_previe
 
 Result<RingArray> prepare_scan(imaging::FileDecoder& file, const Manifest& manifest, const imaging::SiteFilter& filter,
                                bool needs_preview) {
-  TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(manifest));
+  TWINFER_RETURN_IF_ERROR(check_model_is_usable(manifest));
   if (imaging::is_dicom(file.get_contents())) {
     TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, file.read_dicom_attributes());
     TWINFER_RETURN_IF_ERROR(imaging::check_attributes(attributes, manifest.eligibility, filter));
@@ -81,7 +81,7 @@ Result<RingArray> prepare_scan(imaging::FileDecoder& file, const Manifest& manif
 }
 
 Result<RingArray> prepare_tensor(const Manifest& manifest, std::span<const float> tensor) {
-  TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(manifest));
+  TWINFER_RETURN_IF_ERROR(check_model_is_usable(manifest));
   TWINFER_ASSIGN_OR_RETURN(RingArray input, quantize_onnx_tensor(manifest, tensor));
   TWINFER_RETURN_IF_ERROR(check_tensor_scale(manifest.input, tensor));
   const std::vector<float> pixels = restore_pixels(manifest, input);

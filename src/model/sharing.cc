@@ -1,9 +1,9 @@
 #include "model/sharing.h"
 
-#include "model/ambiguous_windows.h"
 #include "model/bounds.h"
 #include "model/container.h"
 #include "model/model_file.h"
+#include "model/result_policy.h"
 #include "model/weight_norms.h"
 #include "ring/prg.h"
 #include "ring/range.h"
@@ -59,7 +59,7 @@ Error make_digest_error() {
 
 Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const Seed& seed) {
   TWINFER_RETURN_IF_ERROR(validate_manifest(model.manifest));
-  TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(model.manifest));
+  TWINFER_RETURN_IF_ERROR(check_model_is_usable(model.manifest));
   TWINFER_RETURN_IF_ERROR(verify_bit_widths(model.manifest.program, model.parameters));
   TWINFER_RETURN_IF_ERROR(verify_weight_norms(model.manifest.program, model.parameters));
   const bool has_high_weights = has_wide_weight_shares(model.manifest.program);

@@ -2,14 +2,18 @@
 
 #include "model/container.h"
 #include "model/manifest_codec.h"
+#include "model/miscompiled_maps.h"
 
 namespace twinfer::model {
 namespace {
 
-constexpr Format kDescriptionFormat{"version description", "TWINVERS", 2, 1};
+constexpr Format kDescriptionFormat{"version description", "TWINVERS", 3, 1};
 
 // The oldest format that can hold `manifest`. So a model of an earlier release keeps its version id.
 Format select_description_format(const Manifest& manifest) {
+  if (std::ranges::any_of(manifest.outputs, &OutputDescription::is_activated_by_servers)) {
+    return kDescriptionFormat;
+  }
   const imaging::Preprocessing& preprocessing = manifest.preprocessing;
   const bool needs_second_version =
       manifest.program.word_bits == 64 || preprocessing.is_floating_point() || preprocessing.is_transposed ||
@@ -44,6 +48,7 @@ Result<std::shared_ptr<const ModelVersion>> decode_version(std::string descripti
   TWINFER_ASSIGN_OR_RETURN(const Container container, parse_container(kDescriptionFormat, view_as_bytes(description)));
   wire::VersionDescription message;
   TWINFER_RETURN_IF_ERROR(parse_message(container.header, message));
+  const bool withholds_maps = has_miscompiled_map(message.manifest());  // Needs the whole program.
   // Every release knows the operations of release 0.1.0, and check_ambiguous_windows() needs them.
   if (is_program_opaque && message.manifest().input().encoding() != static_cast<uint32_t>(InputEncoding::kOnnxValues)) {
     TWINFER_RETURN_IF_ERROR(reduce_program_to_interface(*message.mutable_manifest()));
@@ -56,6 +61,7 @@ Result<std::shared_ptr<const ModelVersion>> decode_version(std::string descripti
   }
   ModelVersion version;
   TWINFER_ASSIGN_OR_RETURN(version.manifest, decode_manifest(message.manifest()));
+  version.manifest.withholds_maps = withholds_maps;
   for (int party = 0; party < 2; ++party) {
     std::ranges::copy(message.share_digests(party), version.share_digests[party].begin());
   }

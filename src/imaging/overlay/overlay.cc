@@ -17,7 +17,7 @@ constexpr uint32_t kMinShownSideLength = 512;
 struct Taps {
   bool is_in_input = false;
   std::array<size_t, 4> indices{};
-  std::array<float, 4> weights{};  // 0 outside the model's input.
+  std::array<float, 4> weights{};  // 0 outside the model's input, and more than one cell outside the grid.
 };
 
 std::vector<Taps> compute_taps(uint32_t pixel_count, AxisRange input, AxisRange grid = {}, uint32_t cell_count = 1) {
@@ -29,7 +29,11 @@ std::vector<Taps> compute_taps(uint32_t pixel_count, AxisRange input, AxisRange 
     }
     Taps& taps = axis[pixel];
     taps.is_in_input = true;
-    const double position = std::clamp((fraction - grid.begin) / grid.length, -1.0, 2.0) * cell_count - 0.5;
+    const double position = (fraction - grid.begin) / grid.length * cell_count - 0.5;
+    // Strides leave less than one cell between a grid and the input's edge. More is a part that the graph crops.
+    if (!(position > -1.5 && position < cell_count + 0.5)) {
+      continue;
+    }
     for (int tap = 0; tap < 4; ++tap) {
       const double cell = std::floor(position) + tap - 1;
       taps.indices[tap] = static_cast<size_t>(std::clamp(cell, 0.0, cell_count - 1.0));

@@ -1,0 +1,137 @@
+#include "compiler/decision_nodes.h"
+
+#include "compiler/float_evaluator.h"
+
+namespace twinfer::compiler {
+namespace {
+
+// The largest result of a channel is drawn from this fraction of the function's range to its complement, so that the
+// scans meet many segments of the table.
+constexpr double kMinBoundaryFraction = 0.2;
+// Of two logits of a Softmax whose classes are both uncertain.
+constexpr double kMaxLogitDifference = 2;
+constexpr int kBoundaryBisectionCount = 16;
+
+// A Sigmoid, a Softmax, a HardSigmoid, and any other function that is constant on both sides.
+bool is_saturating(const GraphNode& node) {
+  return node.function ? !node.function->is_rectifier() : node.upper_limit == 1;
+}
+
+double get_lower_limit(const GraphNode& node) { return node.function ? node.function->get_min_residual() : 0; }
+double get_upper_limit(const GraphNode& node) { return node.function ? node.function->get_max_residual() : 1; }
+
+// The same on every platform, unlike std::uniform_real_distribution.
+double draw_number(std::mt19937& generator, double minimum, double maximum) {
+  return std::lerp(minimum, maximum, static_cast<double>(generator()) / std::mt19937::max());
+}
+
+// An input at which the node's result is at `fraction` of its range.
+double find_boundary_input(const GraphNode& node, double fraction) {
+  if (!node.function) {
+    return fraction;
+  }
+  const double level = fraction * std::max(-get_lower_limit(node), get_upper_limit(node));
+  double begin = 0;
+  double end = node.function->get_table_end();
+  for (int step = 0; step < kBoundaryBisectionCount; ++step) {
+    const double middle = (begin + end) / 2;
+    (std::abs(node.function->evaluate_residual(middle)) < level ? begin : end) = middle;
+  }
+  return end;
+}
+
+bool only_moves_or_scales(const GraphNode& node) {
+  return node.is_linear() || node.is_pool() || node.kind == NodeKind::kResampling || node.kind == NodeKind::kRescale ||
+         node.kind == NodeKind::kConcatenation || node.kind == NodeKind::kTruncation ||
+         node.kind == NodeKind::kFlattening;
+}
+
+// A decision's result is `compute_decision(decision, input_tensor, evaluate_node)`.
+template <typename Function>
+std::vector<Matrix> evaluate_with_decisions(const Graph& graph, std::span<const DecisionNode> decisions,
+                                            const Matrix& input, Function compute_decision) {
+  std::vector<Matrix> tensors = {input};
+  for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
+    const auto evaluate_node = [&] {
+      return get_float_operation(graph.nodes[index].kind).evaluate_node({graph, index, tensors});
+    };
+    const auto decision = std::ranges::find(decisions, index, &DecisionNode::index);
+    tensors.push_back(decision == decisions.end()
+                          ? evaluate_node()
+                          : compute_decision(*decision, tensors[graph.nodes[index].inputs[0]], evaluate_node));
+  }
+  return tensors;
+}
+
+}  // namespace
+
+std::vector<DecisionNode> find_decision_nodes(const Graph& graph) {
+  // A ReLU of such a node is a clip or a quantization of probabilities, and no layer's activation.
+  std::vector<bool> follows_decision(graph.nodes.size());
+  for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
+    const GraphNode& node = graph.nodes[index];
+    follows_decision[index] =
+        is_saturating(node) ||
+        (!node.function && std::ranges::all_of(node.inputs, [&](NodeIndex input) { return follows_decision[input]; }));
+  }
+  std::vector<bool> is_final(graph.nodes.size());
+  std::vector<bool> is_factor(graph.nodes.size());
+  for (const GraphOutput& output : graph.outputs) {
+    is_final[output.node] = is_final[output.node] || output.is_mask || !graph.is_map(output);
+  }
+  std::vector<DecisionNode> decisions;
+  for (NodeIndex index = graph.nodes.size(); index-- > 1;) {
+    const GraphNode& node = graph.nodes[index];
+    const bool is_product = node.kind == NodeKind::kProduct;
+    const bool is_clip = !node.function && follows_decision[node.inputs[0]];
+    const bool is_decision = (is_saturating(node) && !is_clip) || node.is_softmax_part;
+    if (is_decision && (is_final[index] || (is_factor[index] && node.get_position_count() > 1))) {
+      decisions.push_back({index, is_final[index]});
+    }
+    const bool passes_on = only_moves_or_scales(node) || is_product || is_clip || node.is_softmax_part;
+    for (const NodeIndex input : node.inputs) {
+      is_final[input] = is_final[input] || (is_final[index] && passes_on);
+      is_factor[input] =
+          is_factor[input] || (follows_decision[input] && (is_product || (is_factor[index] && passes_on)));
+    }
+  }
+  std::ranges::reverse(decisions);
+  return decisions;
+}
+
+std::vector<Matrix> evaluate_at_boundaries(const Graph& graph, std::span<const DecisionNode> decisions,
+                                           const Matrix& input, std::mt19937& generator) {
+  const double fraction = draw_number(generator, kMinBoundaryFraction, 1 - kMinBoundaryFraction);
+  const auto move_to_boundary = [&](const DecisionNode& decision, Matrix& values, const auto& evaluate_node) {
+    const GraphNode& node = graph.nodes[decision.index];
+    if (is_saturating(node)) {
+      const Eigen::RowVectorXf maxima = values.colwise().maxCoeff();
+      values = (values.rowwise() - maxima).array() + static_cast<float>(find_boundary_input(node, fraction));
+      return evaluate_node();
+    }
+    // A step of a Softmax's denominator keeps its result, and only the backward pass sees two uncertain classes.
+    Matrix result = evaluate_node();
+    for (float& value : values.reshaped()) {
+      value = static_cast<float>(draw_number(generator, -kMaxLogitDifference, kMaxLogitDifference));
+    }
+    return result;
+  };
+  return evaluate_with_decisions(graph, decisions, input, move_to_boundary);
+}
+
+std::vector<Matrix> evaluate_at_limits(const Graph& graph, std::span<const DecisionNode> decisions, const Matrix& input,
+                                       std::span<const ChannelVector> peaks, bool is_open) {
+  const auto move_to_limit = [&](const DecisionNode& decision, const Matrix& /*values*/, const auto& evaluate_node) {
+    const GraphNode& node = graph.nodes[decision.index];
+    Matrix result = evaluate_node();
+    for (Eigen::Index channel = 0; is_saturating(node) && channel < result.cols(); ++channel) {
+      if (decision.is_final || (is_open && peaks[decision.index][channel] < get_upper_limit(node) / 2)) {
+        result.col(channel).setConstant(static_cast<float>(is_open ? get_upper_limit(node) : get_lower_limit(node)));
+      }
+    }
+    return result;
+  };
+  return evaluate_with_decisions(graph, decisions, input, move_to_limit);
+}
+
+}  // namespace twinfer::compiler

@@ -1,0 +1,30 @@
+// The Sigmoids and Softmaxes on shares that decide about a finding. Calibration may have no scan with that finding, so
+// the compiler also evaluates each scan as if it had it (journal/rare-findings.md).
+#pragma once
+
+#include <random>
+
+#include "compiler/graph.h"
+
+namespace twinfer::compiler {
+
+struct DecisionNode {
+  NodeIndex index = 0;
+  // No layer's activation follows on some path to an output. Otherwise the node is a map that gates a product.
+  bool is_final = false;
+};
+
+// In ascending order. `graph` is rewritten.
+std::vector<DecisionNode> find_decision_nodes(const Graph& graph);
+
+// As evaluate_graph(), but adds a constant to each input channel of the `decisions`, which puts its largest element
+// near the decision boundary.
+std::vector<Matrix> evaluate_at_boundaries(const Graph& graph, std::span<const DecisionNode> decisions,
+                                           const Matrix& input, std::mt19937& generator);
+
+// As evaluate_graph(), but the final `decisions` have their largest result, or without `is_open` their smallest. With
+// `is_open`, so have the others in each channel that stays closed by its calibrated `peaks`, which are indexed by node.
+std::vector<Matrix> evaluate_at_limits(const Graph& graph, std::span<const DecisionNode> decisions, const Matrix& input,
+                                       std::span<const ChannelVector> peaks, bool is_open);
+
+}  // namespace twinfer::compiler

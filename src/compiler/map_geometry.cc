@@ -1,0 +1,189 @@
+#include "compiler/map_geometry.h"
+
+namespace twinfer::compiler {
+namespace {
+
+using Side = uint32_t ring::Shape::*;
+
+// In input pixels. A smaller difference of two positions is none.
+constexpr double kMaxAlignmentError = 0.5;
+
+// An interval of the input along one axis, in pixels.
+struct Coverage {
+  double begin = 0;
+  double length = 0;
+
+  double measure_distance(const Coverage& other) const {
+    return std::max(std::abs(begin - other.begin), std::abs(begin + length - other.begin - other.length));
+  }
+};
+
+// A node's position along one axis. An array has the smallest and the largest value of any path from the input.
+struct NodeGeometry {
+  // What the first position reads, in input pixels.
+  Eigen::Array2d first_pixel{0, 0};
+  Eigen::Array2d last_pixel{0, 0};
+  Eigen::Array2d center{0, 0};
+  Eigen::Array2d step{1, 1};  // To the next position.
+  // The largest step of any node on a path.
+  Eigen::Array2d coarsest_step{1, 1};
+  // What the positions cover on the finest path if strides and resizes keep the image's edges, as training assumes.
+  Coverage coverage;
+  bool has_conflicting_coverage = false;
+  // Whether all positions read the same pixels, as a channel's scale in squeeze-and-excitation does.
+  bool is_global = false;
+};
+
+Eigen::Array2d merge_extremes(const Eigen::Array2d& left, const Eigen::Array2d& right) {
+  return {std::min(left[0], right[0]), std::max(left[1], right[1])};
+}
+
+NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right) {
+  if (left.is_global || right.is_global) {
+    return left.is_global ? right : left;
+  }
+  const Eigen::Array2d coarsest_step = merge_extremes(left.coarsest_step, right.coarsest_step);
+  return {.first_pixel = merge_extremes(left.first_pixel, right.first_pixel),
+          .last_pixel = merge_extremes(left.last_pixel, right.last_pixel),
+          .center = merge_extremes(left.center, right.center),
+          .step = merge_extremes(left.step, right.step),
+          .coarsest_step = coarsest_step,
+          .coverage = (left.coarsest_step[0] <= right.coarsest_step[0] ? left : right).coverage,
+          .has_conflicting_coverage = left.has_conflicting_coverage || right.has_conflicting_coverage ||
+                                      left.coverage.measure_distance(right.coverage) > 2 * coarsest_step[1]};
+}
+
+class GeometryTracker {
+ public:
+  GeometryTracker(const Graph& graph, Side side) : graph_(graph), side_(side) {}
+
+  NodeGeometry find_geometry(NodeIndex target) && {
+    geometries_.push_back({.coverage = {0, get_size(0)}});
+    for (NodeIndex index = 1; index <= target; ++index) {
+      geometries_.push_back(compute_geometry(index));
+    }
+    return geometries_.back();
+  }
+
+ private:
+  double get_size(NodeIndex index) const { return graph_.nodes[index].shape.*side_; }
+  const ring::WindowAxis& get_window(const GraphNode& node) const {
+    return side_ == &ring::Shape::height ? node.window.rows : node.window.columns;
+  }
+  const AxisMap& get_map(const GraphNode& node) const {
+    return side_ == &ring::Shape::height ? node.row_map : node.column_map;
+  }
+
+  NodeGeometry compute_geometry(NodeIndex index) const {
+    const GraphNode& node = graph_.nodes[index];
+    if (node.kind == NodeKind::kGrouping && node.is_reversed) {
+      NodeIndex source = node.inputs[0];
+      while (graph_.nodes[source].kind != NodeKind::kGrouping) {
+        source = graph_.nodes[source].inputs[0];
+      }
+      return geometries_[graph_.nodes[source].inputs[0]];
+    }
+    NodeGeometry result = geometries_[node.inputs[0]];
+    for (const NodeIndex input : std::span(node.inputs).subspan(1)) {
+      result = merge_branches(result, geometries_[input]);
+    }
+    const ring::WindowAxis& axis = get_window(node);
+    const AxisMap& map = get_map(node);
+    const std::optional<double> offset = axis.size > 1 ? node.sample_offset : std::nullopt;
+    const double first_tap = map.offset + offset.value_or(0) - axis.pad_begin;
+    const double last_tap = map.offset + offset.value_or(axis.dilation * (axis.size - 1)) - axis.pad_begin;
+    const double center = (first_tap + last_tap) / 2;
+    const double factor = axis.stride * map.step;
+    result.first_pixel += result.step * first_tap;
+    result.last_pixel += result.step * last_tap;
+    result.center += result.step * center;
+    result.step *= factor;
+    result.coarsest_step = result.coarsest_step.max(result.step.abs());
+    result.is_global = result.is_global || get_size(index) == 1 || node.kind == NodeKind::kFlattening;
+    if (const std::optional<NodeIndex> source = find_covered_node(index)) {
+      result.coverage = *source == node.inputs[0] ? result.coverage : geometries_[*source].coverage;
+    } else {
+      const double cell_size = result.coverage.length / get_size(node.inputs[0]);
+      result.coverage = {result.coverage.begin + cell_size * (center + (1 - factor) / 2),
+                         cell_size * factor * get_size(index)};
+    }
+    return result;
+  }
+
+  // The earlier node that a resize or a window samples from edge to edge, if any: its input, or what that input pads.
+  std::optional<NodeIndex> find_covered_node(NodeIndex index) const {
+    const GraphNode& node = graph_.nodes[index];
+    const NodeIndex input = node.inputs[0];
+    if (node.kind == NodeKind::kResampling) {
+      return get_map(node).is_resize ? std::optional(input) : std::nullopt;
+    }
+    const double stride = get_window(node).stride;
+    const double size = get_size(index) * stride;
+    if (size == get_size(input)) {
+      return input;
+    }
+    const GraphNode& padding = graph_.nodes[input];
+    const AxisMap& map = get_map(padding);
+    const bool is_padding = (padding.kind == NodeKind::kResampling && !map.is_resize && map.step > 0) ||
+                            (padding.kind == NodeKind::kAveragePool && padding.get_tap_count() == 1);
+    if (is_padding && !node.sample_offset && get_window(node).size > 1 &&
+        std::abs(size - get_size(padding.inputs[0]) / map.step) < stride - kMaxAlignmentError) {
+      return padding.inputs[0];
+    }
+    return std::abs(size - get_size(input)) < stride ? std::optional(input) : std::nullopt;
+  }
+
+  const Graph& graph_;
+  Side side_;
+  std::vector<NodeGeometry> geometries_;
+};
+
+// In pixels. Absent if the map has no position.
+std::optional<Coverage> find_map_coverage(const Graph& graph, const GraphOutput& map, Side side) {
+  const double cell_count = graph.nodes[map.node].shape.*side;
+  const Coverage whole_input{0, static_cast<double>(graph.nodes[0].shape.*side)};
+  if (cell_count == 1) {
+    return whole_input;
+  }
+  const NodeGeometry geometry = GeometryTracker(graph, side).find_geometry(map.node);
+  if (geometry.step[0] <= 0) {
+    return std::nullopt;
+  }
+  const double step = geometry.step.mean();
+  const double center = (geometry.first_pixel[0] + geometry.last_pixel[1]) / 2;
+  const Coverage receptive_fields{center + (1 - step) / 2, cell_count * step};
+  const double drift = (geometry.step[1] - geometry.step[0]) * cell_count;
+  // A decoder's branches have many offsets, and its training has aligned their sum with the image.
+  const bool is_decoded = !geometry.is_global && geometry.center[1] - geometry.center[0] + drift > kMaxAlignmentError;
+  if (map.is_mask && (graph.has_input_resolution(map) || is_decoded)) {
+    if (geometry.is_global || geometry.coverage.measure_distance(whole_input) <= kMaxAlignmentError ||
+        receptive_fields.measure_distance(whole_input) <= kMaxAlignmentError) {
+      return geometry.has_conflicting_coverage ? std::nullopt : std::optional(whole_input);
+    }
+    return geometry.has_conflicting_coverage ? std::nullopt : std::optional(geometry.coverage);
+  }
+  // A Resize with align_corners moves its last cell by less than one of its input's.
+  if (geometry.is_global || drift > geometry.coarsest_step[1] ||
+      geometry.first_pixel[1] - geometry.last_pixel[0] > 2 * step) {
+    return std::nullopt;
+  }
+  return receptive_fields;
+}
+
+}  // namespace
+
+Result<imaging::ImageRegion> find_map_region(const Graph& graph, const GraphOutput& map) {
+  const std::optional<Coverage> rows = find_map_coverage(graph, map, &ring::Shape::height);
+  const std::optional<Coverage> columns = find_map_coverage(graph, map, &ring::Shape::width);
+  if (!rows || !columns) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} '{}' has no position on the image: its cells combine branches that differ in scale or "
+                      "direction, or that lie more than two cells apart. Output the map of one branch{}",
+                      map.is_mask ? "mask" : "heat map", map.name, map.is_mask ? "" : ", or omit --heat-maps");
+  }
+  const ring::Shape& input = graph.nodes[0].shape;
+  return imaging::ImageRegion{{rows->begin / input.height, rows->length / input.height},
+                              {columns->begin / input.width, columns->length / input.width}};
+}
+
+}  // namespace twinfer::compiler
