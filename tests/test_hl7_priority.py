@@ -179,7 +179,9 @@ def test_correction_does_not_overtake_a_message_that_the_receiver_still_processe
     try:
         site.gateway.store_scans([negative := site.create_image("negative")])
         site.receiver.wait_for_message(negative)
-        site.gateway.store_scans([correction := change_scan(negative, PixelData=site.create_image("positive").PixelData)])
+        site.gateway.store_scans(
+            [correction := change_scan(negative, PixelData=site.create_image("positive").PixelData)]
+        )
         wait_for_status(site.gateway, correction, "pacs", "delivered")
         site.send_retake(StudyInstanceUID=uid.generate_uid())  # It was queued after the correction.
     finally:

@@ -287,7 +287,6 @@ def test_a_changed_working_directory_confuses_no_two_files(run_twinfer, gateway,
     assert [row["status"] for row in read_rows(output)] == ["excluded"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not store its working directory")
 @pytest.mark.parametrize("directory_name", ["scans", "link"])
 def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     directory_name, run_twinfer, gateway, tmp_path, monkeypatch
@@ -305,7 +304,6 @@ def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     assert "000.png: the file has changed since it got its row" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not store its symlinks' targets")
 def test_repaired_file_without_a_uid_is_found_without_its_symlink(run_twinfer, gateway, tmp_path):
     scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
     (tmp_path / "link").symlink_to("scans")

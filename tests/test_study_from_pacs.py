@@ -146,13 +146,21 @@ def test_study_of_dcmqrscp(run_twinfer, site, tmp_path, operation):
     assert select_comparable_rows(tmp_path / "study.csv") == expected_rows
 
 
+def is_in_range(value, key):
+    bounds = (key or "").split("-")
+    return bounds[0] <= value <= (bounds[-1] or value)
+
+
 def test_failed_or_wrong_retrieval_is_named_and_gets_no_row(run_twinfer, site, tmp_path):
     good, failing, swapped, aborting = scans = [create_archived_scan(index) for index in (4, 6, 8, 10)]
     is_repaired = threading.Event()
 
     def handle_find(event):
         for scan in scans:
-            if event.identifier.get("StudyInstanceUID") in ("", scan.StudyInstanceUID):
+            is_in_ranges = all(
+                is_in_range(scan.get(key), event.identifier.get(key)) for key in ["StudyDate", "StudyTime"]
+            )
+            if is_in_ranges and event.identifier.get("StudyInstanceUID") in ("", scan.StudyInstanceUID):
                 match = Dataset()
                 match.update({element.tag: scan.get(element.tag, element) for element in event.identifier})
                 yield 0xFF00, match

@@ -139,7 +139,8 @@ def test_later_exclusion_of_an_erased_study_outlasts_a_restart(gateway):
 
 
 @pytest.mark.parametrize(
-    ("sync_number", "expected_patients"), [(1, ["ERASED", "KEPT"]), (2, ["ERASED", "KEPT"]), (3, ["KEPT"]), (4, ["KEPT"])]
+    ("sync_number", "expected_patients"),
+    [(1, ["ERASED", "KEPT"]), (2, ["ERASED", "KEPT"]), (3, ["KEPT"]), (4, ["KEPT"])],
 )
 def test_kill_at_each_sync_of_the_file(gateway, tmp_path, sync_number, expected_patients):
     """A write syncs the file and then its directory. The first write precedes the commit, and only tests the volume."""

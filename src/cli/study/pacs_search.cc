@@ -1,6 +1,8 @@
 #include "cli/study/pacs_search.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
 
 #include "gateway/core/image_identifiers.h"
 #include "imaging/dicom/attribute_fields.h"
@@ -32,64 +34,153 @@ Result<QueryMatches> find_all_matches(const QuerySender& send_query, const char*
   return std::move(answer.matches);
 }
 
+// Former editions of the standard wrote dates and times with separators.
+std::string remove_separators(std::string value, std::string_view separators) {
+  std::erase_if(value, [&](char character) { return separators.find(character) != std::string_view::npos; });
+  return value;
+}
+
+// Compares only the digits that both have, since a PACS may pad either.
+bool is_earlier_time(const std::string& time, const std::string& other_time) {
+  const std::string left = remove_separators(time, ":");
+  const std::string right = remove_separators(other_time, ":");
+  const size_t digit_count = std::min(left.size(), right.size());
+  return left.compare(0, digit_count, right, 0, digit_count) < 0;
+}
+
+// Empty if no whole second lies between the bounds.
+std::string compute_middle_time(const std::string& first_time, const std::string& last_time) {
+  const auto count_seconds = [](const std::string& time) {
+    int digits = 0;
+    std::ignore = absl::SimpleAtoi((remove_separators(time, ":") + "000000").substr(0, 6), &digits);
+    return digits / 10000 * 3600 + digits / 100 % 100 * 60 + digits % 100;
+  };
+  const int first_s = count_seconds(first_time);
+  const int middle_s = (first_s + count_seconds(last_time.empty() ? "24" : last_time)) / 2;
+  return middle_s <= first_s ? "" : fmt::format("{:02}{:02}{:02}", middle_s / 3600, middle_s / 60 % 60, middle_s % 60);
+}
+
+std::string add_days(const std::string& date, int day_count) {
+  absl::Time time;
+  TWINFER_CHECK(absl::ParseTime("%E4Y%m%d", date, &time, nullptr));
+  return absl::FormatTime("%E4Y%m%d", time + absl::Hours(24 * day_count), absl::UTCTimeZone());
+}
+
 struct DaySearch {
   const QuerySender& send_query;
   const std::string& date;
+  AnswerLimit& limit;
   std::set<std::string>& study_uids;
-  size_t max_match_count = 0;
   std::set<std::string> untimed_uids;  // No range of times matches them.
-  bool is_truncated = false;           // An answer has said so, or its parts have had further studies.
+  bool is_truncated = false;           // An answer has said so or has reached the limit, or its parts had more studies.
+
+  Result<QueryAnswer> query_studies(const std::string& dates, const std::string& times) {
+    TWINFER_ASSIGN_OR_RETURN(
+        QueryAnswer answer,
+        send_query("STUDY", {{DCM_StudyDate, dates}, {DCM_StudyTime, times}, {DCM_StudyInstanceUID, ""}}));
+    if (answer.matches.size() > limit.max_match_count) {
+      limit = {answer.matches.size()};
+    }
+    return answer;
+  }
+
+  // Seeks a larger answer than the day's, or else shows that one lacks studies although it reports a success.
+  Status measure_limit(const QueryAnswer& day_answer) {
+    const size_t match_count = day_answer.matches.size();
+    std::set<std::string> known_uids;
+    const auto add_uids = [&](const QueryAnswer& answer) {
+      for (const std::unique_ptr<DcmDataset>& match : answer.matches) {
+        known_uids.insert(get_string(*match, DCM_StudyInstanceUID));
+      }
+    };
+    add_uids(day_answer);
+    for (const std::string& dates : {add_days(date, -3) + '-' + add_days(date, 3), '-' + add_days(date, -1),
+                                     add_days(date, 1) + '-', std::string()}) {
+      if (limit.is_exact || limit.max_match_count > match_count ||
+          (dates.empty() && known_uids.size() <= match_count)) {
+        break;
+      }
+      TWINFER_ASSIGN_OR_RETURN(const QueryAnswer answer, query_studies(dates, ""));
+      add_uids(answer);
+      limit.is_exact = dates.empty() && answer.status == STATUS_Success && answer.matches.size() == match_count;
+    }
+    return {};
+  }
 
   // An empty bound is open. Both parts of a split include the time between them, in the PACS's own spelling, so that no
   // precision of a time falls into a gap.
   Status search_range(const std::string& first_time, const std::string& last_time) {
     const bool is_whole_day = first_time.empty() && last_time.empty();
     TWINFER_ASSIGN_OR_RETURN(const QueryAnswer answer,
-                             send_query("STUDY", {{DCM_StudyDate, date},
-                                                  {DCM_StudyTime, is_whole_day ? "" : first_time + '-' + last_time},
-                                                  {DCM_StudyInstanceUID, ""}}));
+                             query_studies(date, is_whole_day ? "" : first_time + '-' + last_time));
     std::set<std::string> inner_times;
+    bool ignores_time = false;
     for (const std::unique_ptr<DcmDataset>& match : answer.matches) {
       const std::string uid = get_string(*match, DCM_StudyInstanceUID);
       const std::string time = get_string(*match, DCM_StudyTime);
-      if (get_string(*match, DCM_StudyDate) != date || uid.empty()) {
+      if (remove_separators(get_string(*match, DCM_StudyDate), ".-/") != date) {
         continue;
       }
+      if (uid.empty()) {
+        return Error{ErrorCode::kFailedPrecondition, "a match of the PACS lacks its Study Instance UID"};
+      }
       is_truncated |= study_uids.insert(uid).second && !is_whole_day;
+      ignores_time |= is_earlier_time(time, first_time) || is_earlier_time(last_time, time);
       if (time.empty()) {
         untimed_uids.insert(uid);
       } else if (time > first_time && (last_time.empty() || time < last_time)) {
         inner_times.insert(time);
       }
     }
-    is_truncated |= answer.status != STATUS_Success;
-    const bool is_complete = answer.status == STATUS_Success && answer.matches.size() < max_match_count;
-    max_match_count = std::max(max_match_count, answer.matches.size());
-    if (is_complete) {
+    const bool has_succeeded = answer.status == STATUS_Success;
+    if (is_whole_day && has_succeeded && !answer.matches.empty()) {
+      TWINFER_RETURN_IF_ERROR(measure_limit(answer));
+    }
+    if (has_succeeded && answer.matches.size() < std::max<size_t>(limit.max_match_count, 1)) {
       return {};
     }
+    is_truncated |= !has_succeeded || limit.is_exact;
+    if (ignores_time) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the PACS may return at most {} matches, and ignores Study Time, which would divide them",
+                        limit.max_match_count);
+    }
+    if (!has_succeeded && answer.matches.empty()) {
+      return split_refused_range(first_time, last_time, answer);
+    }
     if (inner_times.empty()) {
-      if (answer.status == STATUS_Success && !is_truncated) {
+      if (!is_truncated) {
         return {};
       }
-      return answer.status != STATUS_Success
+      return !has_succeeded
                  ? make_incomplete_answer_error(answer)
                  : make_error(ErrorCode::kFailedPrecondition,
                               "the PACS returns at most {} matches, and Study Time cannot divide them further",
-                              max_match_count);
+                              limit.max_match_count);
     }
     const std::string middle_time = *std::next(inner_times.begin(), ptrdiff_t(inner_times.size() / 2));
     Status first_status = search_range(first_time, middle_time);
     TWINFER_RETURN_IF_ERROR(search_range(middle_time, last_time));
     return first_status;
   }
+
+  // A PACS may refuse a large answer before its first match. The first refused second ends the search, so one that
+  // refuses every query gets 17 of them.
+  Status split_refused_range(const std::string& first_time, const std::string& last_time, const QueryAnswer& answer) {
+    const std::string middle_time = compute_middle_time(first_time, last_time);
+    if (middle_time.empty()) {
+      return make_incomplete_answer_error(answer);
+    }
+    TWINFER_RETURN_IF_ERROR(search_range(first_time, middle_time));
+    return search_range(middle_time, last_time);
+  }
 };
 
 }  // namespace
 
 Status find_studies_by_date(const QuerySender& send_query, const std::string& date, bool assumes_study_times,
-                            std::set<std::string>& study_uids) {
-  DaySearch search = {send_query, date, study_uids};
+                            AnswerLimit& limit, std::set<std::string>& study_uids) {
+  DaySearch search = {send_query, date, limit, study_uids};
   TWINFER_RETURN_IF_ERROR(search.search_range("", ""));
   if (search.is_truncated && !search.untimed_uids.empty()) {
     return Error{ErrorCode::kFailedPrecondition,
@@ -147,6 +238,30 @@ Result<std::vector<PacsImage>> list_study_images(const QuerySender& send_query, 
     }
   }
   return images;
+}
+
+Result<std::vector<imaging::DicomAttributes>> read_study_attributes(const QuerySender& send_query,
+                                                                    const std::string& study_uid) {
+  gateway::QueryKeys keys = {{DCM_StudyInstanceUID, study_uid}};
+  for (const DcmTagKey& tag : {DCM_PatientID, DCM_IssuerOfPatientID, DCM_PatientName, DCM_PatientBirthDate,
+                               DCM_PatientSex, DCM_AccessionNumber, DCM_StudyDate}) {
+    keys.emplace_back(tag, "");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, find_all_matches(send_query, "STUDY", keys));
+  std::vector<imaging::DicomAttributes> studies;
+  for (const std::unique_ptr<DcmDataset>& match : matches) {
+    studies.push_back(gateway::convert_attributes_to_utf8(imaging::read_attribute_fields(*match)));
+  }
+  return studies;
+}
+
+Result<bool> has_pacs_image(const QuerySender& send_query, const gateway::InstanceUids& uids) {
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches,
+                           find_all_matches(send_query, "IMAGE",
+                                            {{DCM_StudyInstanceUID, uids.study_instance_uid},
+                                             {DCM_SeriesInstanceUID, uids.series_instance_uid},
+                                             {DCM_SOPInstanceUID, uids.sop_instance_uid}}));
+  return !matches.empty();
 }
 
 }  // namespace twinfer::cli

@@ -14,17 +14,28 @@ struct PacsImage {
   std::string sop_class_uid;  // Empty if the PACS does not return it.
 };
 
+// What a run's answers have shown of the number of matches at which the PACS truncates an answer without saying so.
+struct AnswerLimit {
+  size_t max_match_count = 0;  // The limit is not below it.
+  bool is_exact = false;
+};
+
 // These add Study Instance UIDs to `study_uids`, also if they then fail because some may be missing.
-// `date` is YYYYMMDD. A PACS may truncate an answer without saying so, so the day is split by Study Time until each
-// part has fewer matches than the PACS has returned at once. No part has a study without that attribute, so a truncated
-// day fails, unless `assumes_study_times` is set and no answer contradicts it.
+// `date` is YYYYMMDD. An answer is complete only if the PACS has returned more matches at once, for which wider ranges
+// of dates are tried. Otherwise the day is split by Study Time. No part has a study without that attribute, so a
+// truncated day fails, unless `assumes_study_times` is set and no answer contradicts it.
 Status find_studies_by_date(const QuerySender& send_query, const std::string& date, bool assumes_study_times,
-                            std::set<std::string>& study_uids);
+                            AnswerLimit& limit, std::set<std::string>& study_uids);
 Status find_studies_by_accession_number(const QuerySender& send_query, const std::string& accession_number,
                                         std::set<std::string>& study_uids);
 
 // Of the series whose Modality, in upper case, is in `modalities`, or is not returned.
 Result<std::vector<PacsImage>> list_study_images(const QuerySender& send_query, const std::string& study_uid,
                                                  const imaging::TermSet& modalities);
+
+// The patient, accession number and date of each match, in UTF-8.
+Result<std::vector<imaging::DicomAttributes>> read_study_attributes(const QuerySender& send_query,
+                                                                    const std::string& study_uid);
+Result<bool> has_pacs_image(const QuerySender& send_query, const gateway::InstanceUids& uids);
 
 }  // namespace twinfer::cli

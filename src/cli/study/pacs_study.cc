@@ -1,6 +1,5 @@
 #include "cli/study/pacs_study.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
@@ -9,6 +8,7 @@
 
 #include "base/file.h"
 #include "base/local_time.h"
+#include "cli/study/accession_file.h"
 #include "cli/study/daily_window.h"
 #include "cli/study/pacs_retriever.h"
 
@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kPacsRetryDelay = std::chrono::seconds(1);
 // The PACS may have closed an idle association, so only a second failure counts.
 constexpr size_t kMaxPacsAttemptCount = 2;
+constexpr std::string_view kImageNamePrefix = "pacs:";
 constexpr size_t kMaxAccessionFileBytes = size_t{64} << 20;
 
 Result<RetrievalOptions> parse_retrieval_options(const PacsStudyOptions& options) {
@@ -74,22 +75,32 @@ Result<std::vector<std::string>> list_dates(const std::string& range) {
 
 Result<std::vector<std::string>> read_accession_numbers(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxAccessionFileBytes));
-  std::vector<std::string> numbers;
-  for (const auto line :
-       absl::StrSplit(absl::StripPrefix(text, "\xef\xbb\xbf"), absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
-    numbers.emplace_back(absl::StripAsciiWhitespace(line));
-  }
-  return numbers;
+  const Result<std::vector<std::string>> numbers = parse_accession_numbers(text);
+  return numbers.is_ok() ? numbers : add_context(numbers.get_error(), "--accession-numbers " + path.string());
 }
 
 std::string format_image_name(const gateway::InstanceUids& uids) {
-  return fmt::format("pacs:{}/{}/{}", uids.study_instance_uid, uids.series_instance_uid, uids.sop_instance_uid);
+  return fmt::format("{}{}/{}/{}", kImageNamePrefix, uids.study_instance_uid, uids.series_instance_uid,
+                     uids.sop_instance_uid);
+}
+
+std::optional<gateway::InstanceUids> parse_image_name(const std::string& name) {
+  if (!name.starts_with(kImageNamePrefix)) {
+    return std::nullopt;
+  }
+  const std::vector<std::string> uids = absl::StrSplit(name.substr(kImageNamePrefix.size()), '/');
+  return uids.size() == 3 ? std::optional(gateway::InstanceUids{uids[0], uids[1], uids[2]}) : std::nullopt;
 }
 
 std::chrono::minutes get_local_time_of_day() {
   const absl::Time now = absl::FromChrono(std::chrono::system_clock::now());
   const absl::CivilMinute time = absl::ToCivilMinute(now, get_local_offset(now));
   return std::chrono::minutes(60 * time.hour() + time.minute());
+}
+
+// The gateway may have approved its description since.
+bool is_unapproved(const StudyRow& row) {
+  return imaging::find_unapproved_description({.message = row.at("error")}).has_value();
 }
 
 // The workers take turns at the PACS, so it serves one operation at a time, and no image waits for a worker.
@@ -100,7 +111,7 @@ class PacsStudyRun {
                std::vector<std::string> selectors)
       : options_(options), scorer_(scorer), retriever_(retriever), window_(window), selectors_(std::move(selectors)) {
     for (const StudyRow& row : scorer.get_file().get_rows()) {
-      existing_names_.insert(row.at("scan"));
+      existing_rows_[row.at("scan")] = row;
     }
   }
 
@@ -109,10 +120,19 @@ class PacsStudyRun {
       std::vector<std::jthread> threads(options_.concurrency);
       std::ranges::generate(threads, [this] { return std::jthread([this] { run_worker(); }); });
     }
+    const size_t absent_count = count_absent_images();
+    const Status removal_status = scorer_.get_file().remove_superseded_rows(kImageNamePrefix);
     TWINFER_RETURN_IF_ERROR(scorer_.print_summary(listed_names_.size()));
+    TWINFER_RETURN_IF_ERROR(removal_status);
     if (failed_search_count_ > 0) {
       return make_error(ErrorCode::kUnavailable, "{} searches have failed, so images may be missing",
                         failed_search_count_);
+    }
+    if (absent_count > 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} rows are of images that the PACS no longer has, as after a correction; delete them with a "
+                        "text editor",
+                        absent_count);
     }
     return {};
   }
@@ -134,6 +154,11 @@ class PacsStudyRun {
 
   Result<StudyRow> create_row(const PacsImage& image, Result<std::string> contents) {
     TWINFER_ASSIGN_OR_RETURN(StudyRow row, scorer_.start_row(format_image_name(image.uids), contents));
+    if (const auto existing = existing_rows_.find(row["scan"]);
+        existing != existing_rows_.end() && !is_unapproved(existing->second) &&
+        existing->second.at("file_sha256") == row["file_sha256"]) {
+      return StudyRow();
+    }
     const Status attribute_status = scorer_.add_attributes(contents, row);
     if (attribute_status.is_ok() && contents.is_ok() &&
         row["sop_instance_uid"] != format_text_cell(image.uids.sop_instance_uid)) {
@@ -144,35 +169,67 @@ class PacsStudyRun {
 
   // Returns whether `images_` has one. Requires `mutex_`.
   bool list_next_images() {
-    const QuerySender send_query = [this](const char* level, const gateway::QueryKeys& keys) {
-      return run_pacs_operation<gateway::QueryAnswer>([&] { return retriever_.send_query(level, keys); });
-    };
     while (images_.empty() && scorer_.is_running() && (!study_uids_.empty() || selector_index_ < selectors_.size())) {
       if (study_uids_.empty()) {
         scorer_.show_progress(selector_index_);
         const std::string& selector = selectors_[selector_index_++];
-        check_search(selector,
-                     options_.pacs.study_dates.empty()
-                         ? find_studies_by_accession_number(send_query, selector, study_uids_)
-                         : find_studies_by_date(send_query, selector, options_.pacs.assumes_study_times, study_uids_));
+        check_search(selector, options_.pacs.study_dates.empty()
+                                   ? find_studies_by_accession_number(send_query_, selector, study_uids_)
+                                   : find_studies_by_date(send_query_, selector, options_.pacs.assumes_study_times,
+                                                          answer_limit_, study_uids_));
         continue;
       }
       const std::string study_uid = study_uids_.extract(study_uids_.begin()).value();
-      const Result<std::vector<PacsImage>> images = list_study_images(send_query, study_uid, modalities_);
-      check_search("study " + study_uid, images.is_ok() ? Status() : images.get_error());
-      for (const PacsImage& image : images.is_ok() ? *images : std::vector<PacsImage>()) {
-        const std::string name = format_image_name(image.uids);
-        if (!listed_names_.insert(name).second) {
-          continue;
-        }
-        if (existing_names_.contains(format_text_cell(name))) {
-          scorer_.record_row(name, StudyRow());
-        } else {
-          images_.push_back(image);
-        }
-      }
+      check_search("study " + study_uid, queue_study_images(study_uid));
     }
     return !images_.empty() && scorer_.is_running();
+  }
+
+  // An image with a row is retrieved again if that row may be outdated. It stays until the new one is written.
+  Status queue_study_images(const std::string& study_uid) {
+    TWINFER_ASSIGN_OR_RETURN(const std::vector<PacsImage> images,
+                             list_study_images(send_query_, study_uid, modalities_));
+    listed_study_uids_.insert(study_uid);
+    std::optional<Result<std::vector<imaging::DicomAttributes>>> studies;
+    for (const PacsImage& image : images) {
+      const std::string name = format_image_name(image.uids);
+      if (!listed_names_.insert(name).second) {
+        continue;
+      }
+      const auto existing = existing_rows_.find(format_text_cell(name));
+      if (existing != existing_rows_.end() && !studies) {
+        studies = read_study_attributes(send_query_, study_uid);
+      }
+      const auto has_conflict = [&](const auto& study) { return has_conflicting_attributes(existing->second, study); };
+      if (existing == existing_rows_.end() || is_unapproved(existing->second) || !studies.value().is_ok() ||
+          std::ranges::any_of(*studies.value(), has_conflict)) {
+        images_.push_back(image);
+      } else {
+        scorer_.record_row(name, StudyRow());
+      }
+    }
+    return {};
+  }
+
+  // Of the rows that this run selects, but has not listed.
+  size_t count_absent_images() {
+    const std::set<std::string> selectors(selectors_.begin(), selectors_.end());
+    const char* selector_column = options_.pacs.study_dates.empty() ? "accession_number" : "study_date";
+    size_t absent_count = 0;
+    for (const auto& [name, row] : existing_rows_) {
+      const std::optional<gateway::InstanceUids> uids = parse_image_name(name);
+      if (!uids || listed_names_.contains(name) || !scorer_.is_running() ||
+          !(listed_study_uids_.contains(uids->study_instance_uid) || selectors.contains(row.at(selector_column)))) {
+        continue;
+      }
+      const Result<bool> is_present = has_pacs_image(send_query_, *uids);
+      check_search(name, is_present.is_ok() ? Status() : is_present.get_error());
+      if (is_present.is_ok() && !*is_present) {
+        ++absent_count;
+        scorer_.print_error(name, {ErrorCode::kNotFound, "the PACS no longer has the image of this row"});
+      }
+    }
+    return absent_count;
   }
 
   void check_search(const std::string& subject, const Status& status) {
@@ -229,26 +286,22 @@ class PacsStudyRun {
   const DailyWindow window_;
   const std::vector<std::string> selectors_;
   const imaging::TermSet modalities_{options_.pacs.modalities.begin(), options_.pacs.modalities.end()};
-  std::set<std::string> existing_names_;
+  std::map<std::string, StudyRow> existing_rows_;  // By `scan`. Constant after the construction.
+  const QuerySender send_query_ = [this](const char* level, const gateway::QueryKeys& keys) {
+    return run_pacs_operation<gateway::QueryAnswer>([&] { return retriever_.send_query(level, keys); });
+  };
 
   std::mutex mutex_;  // Also guards `retriever_`.
   size_t selector_index_ = 0;
   std::set<std::string> study_uids_;
   std::deque<PacsImage> images_;
   std::set<std::string> listed_names_;
+  std::set<std::string> listed_study_uids_;
+  AnswerLimit answer_limit_;
   size_t failed_search_count_ = 0;
   TimePoint next_retrieval_time_;
   bool has_reached_pacs_ = false;
 };
-
-// The gateway may have approved their descriptions since.
-Status remove_unapproved_exclusions(StudyFile& file) {
-  std::vector<StudyRow> rows = file.get_rows();
-  const size_t removed_count = std::erase_if(rows, [](const StudyRow& row) {
-    return row.at("scan").starts_with("pacs:") && imaging::find_unapproved_description({.message = row.at("error")});
-  });
-  return removed_count > 0 ? file.replace_rows(std::move(rows)) : Status();
-}
 
 }  // namespace
 
@@ -267,7 +320,6 @@ Status run_pacs_study(const StudyOptions& options) {
   PacsRetriever retriever(std::move(retrieval));
   TWINFER_RETURN_IF_ERROR(retriever.start_listening());
   TWINFER_ASSIGN_OR_RETURN(const auto scorer, StudyScorer::start_study(options));
-  TWINFER_RETURN_IF_ERROR(remove_unapproved_exclusions(scorer->get_file()));
   scorer->start_progress(selectors.size());
   return PacsStudyRun(options, *scorer, retriever, window, std::move(selectors)).evaluate_images();
 }

@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "base/file.h"
 #include "model/digest.h"
 
@@ -159,6 +161,22 @@ std::string StudyFile::format_row(StudyRow row) const {
 }
 
 Status StudyFile::append_row(StudyRow row) { return append_text(format_row(std::move(row))); }
+
+Status StudyFile::remove_superseded_rows(std::string_view prefix) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path_, kMaxFileBytes));
+  StudyFile current;
+  current.path_ = path_;
+  TWINFER_RETURN_IF_ERROR(current.parse_lines(contents));
+  std::set<std::string> scans;
+  std::vector<StudyRow> rows;
+  for (auto row = current.rows_.rbegin(); row != current.rows_.rend(); ++row) {
+    if (const std::string& scan = row->at("scan"); !scan.starts_with(prefix) || scans.insert(scan).second) {
+      rows.push_back(std::move(*row));
+    }
+  }
+  std::ranges::reverse(rows);
+  return rows.size() < current.rows_.size() ? replace_rows(std::move(rows)) : Status();
+}
 
 Status StudyFile::replace_rows(std::vector<StudyRow> rows) {
   rows_ = std::move(rows);

@@ -4,6 +4,7 @@
 // never taken for a result.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -26,10 +27,17 @@ class StudyFile {
 
   // Those that the file had when it was opened, or those of replace_rows().
   const std::vector<StudyRow>& get_rows() const { return rows_; }
+  // Whether the file has a header without `column`.
+  bool lacks_column(const std::string& column) const {
+    return !columns_.empty() && std::ranges::count(columns_, column) == 0;
+  }
   // Writes the header or checks it, and removes a last line that an interruption has cut.
   Status start_appending(std::vector<std::string> columns);
   // The row is durable after a success. Its values have no line break.
   Status append_row(StudyRow row);
+  // Keeps only the last row of each `scan` that starts with `prefix`, including the appended rows. Requires
+  // start_appending().
+  Status remove_superseded_rows(std::string_view prefix);
   // Replaces the file atomically. Requires start_appending().
   Status replace_rows(std::vector<StudyRow> rows);
 

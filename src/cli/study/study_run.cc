@@ -25,6 +25,12 @@ std::filesystem::path resolve_scan_name(const std::string& name) {
   return error ? std::filesystem::path(name) : path;
 }
 
+// Empty unless the row has stored it.
+std::string get_resolved_path(const StudyRow& row) {
+  const auto column = row.find(kResolvedPathColumn);
+  return column == row.end() ? "" : column->second;
+}
+
 // Identifies a DICOM file after a move of its directory.
 std::string format_instance_name(StudyRow row) {
   return fmt::format("{} {}", row["sop_instance_uid"], std::filesystem::path(row["scan"]).filename().string());
@@ -116,7 +122,10 @@ Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, 
   }
   imaging::DecoderPool decoders({.process_count = 1});
   MovedScanIndex moved_scans(scans, file.get_rows());
-  const auto find_scan = [&](const StudyRow& row) {
+  const auto find_scan = [&](const StudyRow& row) -> std::optional<std::filesystem::path> {
+    if (const auto scan = scans_by_name.find(get_resolved_path(row)); scan != scans_by_name.end()) {
+      return scan->second;
+    }
     const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
     const bool has_same_path =
         scan != scans_by_name.end() &&
@@ -160,6 +169,9 @@ class StudyRun {
       unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
       const std::filesystem::path path = resolve_scan_name(row.at("scan"));
       digests_by_name_.emplace(normalize_scan_name(row.at("scan")), row.at("file_sha256"));
+      if (!get_resolved_path(row).empty()) {
+        digests_by_name_.emplace(get_resolved_path(row), row.at("file_sha256"));
+      }
       if (!row.at("sop_instance_uid").empty()) {
         digests_by_name_.emplace(format_instance_path(row), row.at("file_sha256"));
       }
@@ -204,6 +216,9 @@ class StudyRun {
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_path(row)));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_name(row)));
     TWINFER_RETURN_IF_ERROR(check_earlier_instance(row));
+    if (row["sop_instance_uid"].empty()) {
+      row[kResolvedPathColumn] = resolve_scan_name(row["scan"]);
+    }
     return scorer_.score_scan(std::move(contents), attribute_status, std::move(row));
   }
 

@@ -1,5 +1,7 @@
 #include "cli/study/study_scorer.h"
 
+#include <absl/strings/numbers.h>
+
 #include <thread>
 
 #include "base/ids.h"
@@ -46,11 +48,14 @@ std::vector<std::string> list_columns(const Json& metadata) {
   for (const Json thresholds = metadata.value("thresholds", Json::object()); const auto& entry : thresholds.items()) {
     columns.push_back(format_column("finding", entry.key()));
   }
-  columns.insert(columns.end(), {"error", "model", "model_version", "request_id", "file_sha256"});
+  columns.insert(columns.end(), {"error", "model", "model_version", "request_id", "file_sha256", kResolvedPathColumn});
   return columns;
 }
 
-void add_result(const Json& request, StudyRow& row) {
+std::string format_finding(double score, const Json& threshold) { return score >= threshold.get<double>() ? "1" : "0"; }
+
+// A stored result has the thresholds of its first submission, so the findings follow from its scores.
+void add_result(const Json& request, const Json& thresholds, StudyRow& row) {
   row["status"] = "succeeded";
   row["request_id"] = request.at("request_id");
   // The notices use an existing column, so that earlier files can be resumed.
@@ -63,9 +68,26 @@ void add_result(const Json& request, StudyRow& row) {
   for (const auto& score : request.at("scores").items()) {
     row[format_column("score", score.key())] = score.value().dump();
   }
-  for (const Json findings = request.value("findings", Json::object()); const auto& finding : findings.items()) {
-    row[format_column("finding", finding.key())] = finding.value().get<bool>() ? "1" : "0";
+  for (const auto& threshold : thresholds.items()) {
+    row[format_column("finding", threshold.key())] =
+        format_finding(request.at("scores").at(threshold.key()), threshold.value());
   }
+}
+
+Status check_findings(const std::vector<StudyRow>& rows, const Json& thresholds, const std::filesystem::path& path) {
+  for (const StudyRow& row : rows) {
+    for (const auto& threshold : thresholds.items()) {
+      if (double score = 0;
+          absl::SimpleAtod(row.at(format_column("score", threshold.key())), &score) &&
+          row.at(format_column("finding", threshold.key())) != format_finding(score, threshold.value())) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{} has findings of another threshold than {} for {}; name another --output, which the "
+                          "gateway fills from its stored results",
+                          path.string(), threshold.value().dump(), threshold.key());
+      }
+    }
+  }
+  return {};
 }
 
 void add_exclusion(const Error& cause, StudyRow& row) {
@@ -111,14 +133,27 @@ bool has_equal_attributes(const StudyRow& left, const StudyRow& right) {
                              [&](const auto& column) { return left.at(column.first) == right.at(column.first); });
 }
 
+bool has_conflicting_attributes(const StudyRow& row, const DicomAttributes& attributes) {
+  return std::ranges::any_of(kAttributeColumns, [&](const auto& column) {
+    const std::string& value = attributes.*column.second;
+    return !value.empty() && row.at(column.first) != format_text_cell(value);
+  });
+}
+
 Result<std::unique_ptr<StudyScorer>> StudyScorer::start_study(const StudyOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(GatewayClient gateway, GatewayClient::create(options.gateway));
   TWINFER_ASSIGN_OR_RETURN(StudyFile file, StudyFile::open_file(options.output_path));
   TWINFER_ASSIGN_OR_RETURN(const std::string target, select_version(options, file.get_rows()));
   TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kStudyResponseTimeout));
-  TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata)));
+  std::vector<std::string> columns = list_columns(metadata);
+  if (file.lacks_column(kResolvedPathColumn)) {
+    columns.pop_back();
+  }
+  TWINFER_RETURN_IF_ERROR(file.start_appending(std::move(columns)));
+  const Json thresholds = metadata.value("thresholds", Json::object());
+  TWINFER_RETURN_IF_ERROR(check_findings(file.get_rows(), thresholds, options.output_path));
   return std::unique_ptr<StudyScorer>(
-      new StudyScorer(options, std::move(gateway), std::move(file), metadata.at("versions").at(0)));
+      new StudyScorer(options, std::move(gateway), std::move(file), metadata.at("versions").at(0), thresholds));
 }
 
 Result<StudyRow> StudyScorer::start_row(const std::string& name, const Result<std::string>& contents) const {
@@ -155,7 +190,7 @@ Result<StudyRow> StudyScorer::score_scan(Result<std::string> contents, const Sta
   TWINFER_RETURN_IF_ERROR(request);
   TWINFER_RETURN_IF_ERROR(attribute_status);  // No row has scores without their patient.
   TWINFER_ASSIGN_OR_RETURN(const Json result, wait_for_result(*std::move(request)));
-  add_result(result, row);
+  add_result(result, thresholds_, row);
   return row;
 }
 

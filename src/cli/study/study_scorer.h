@@ -40,9 +40,14 @@ struct StudyOptions {
   double outage_timeout_s = 600;
 };
 
+// Of a file without a SOP Instance UID: its absolute path without symlinks. Files of release 0.3.0 lack the column.
+inline constexpr const char* kResolvedPathColumn = "resolved_path";
+
 // Empty for a file that is too large to read.
 Result<std::string> format_file_digest(const Result<std::string>& contents);
 bool has_equal_attributes(const StudyRow& left, const StudyRow& right);
+// Whether `attributes`, in UTF-8, has a value that differs from the row's.
+bool has_conflicting_attributes(const StudyRow& row, const imaging::DicomAttributes& attributes);
 
 // Thread-safe, except for get_file() and start_progress().
 class StudyScorer {
@@ -73,8 +78,12 @@ class StudyScorer {
  private:
   using Json = nlohmann::ordered_json;
 
-  StudyScorer(const StudyOptions& options, GatewayClient gateway, StudyFile file, std::string version)
-      : options_(options), gateway_(std::move(gateway)), version_(std::move(version)), file_(std::move(file)) {}
+  StudyScorer(const StudyOptions& options, GatewayClient gateway, StudyFile file, std::string version, Json thresholds)
+      : options_(options),
+        gateway_(std::move(gateway)),
+        version_(std::move(version)),
+        thresholds_(std::move(thresholds)),
+        file_(std::move(file)) {}
 
   Result<Json> submit_scan(std::string contents, const std::string& digest);
   Result<Json> wait_for_result(Json request);
@@ -84,6 +93,7 @@ class StudyScorer {
   const StudyOptions& options_;
   const GatewayClient gateway_;
   const std::string version_;
+  const Json thresholds_;  // By label.
   imaging::DecoderPool decoders_{{.process_count = 2}};
 
   std::recursive_mutex mutex_;

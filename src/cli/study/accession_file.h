@@ -1,0 +1,14 @@
+// The list of `study --accession-numbers`, as an editor or a spreadsheet saves it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace twinfer::cli {
+
+// One column of UTF-8 text, whose cells may be quoted. Omits empty cells, and a header that has the word "accession".
+Result<std::vector<std::string>> parse_accession_numbers(const std::string& text);
+
+}  // namespace twinfer::cli
