@@ -170,9 +170,9 @@ def test_correction_does_not_overtake_a_message_that_the_receiver_still_processe
 
     def process_message(message):
         if list_observations(message)["113014"][0] == site.study_uid:
-            if get_priority(message) != "S":
+            if (flag := list_observations(message)["36118008"][1]) == "NEG":
                 is_released.wait(120)
-            events.append(get_priority(message))
+            events.append(flag)
         return site.receiver.accept_message(message)
 
     site.receiver.create_response = process_message
@@ -183,11 +183,11 @@ def test_correction_does_not_overtake_a_message_that_the_receiver_still_processe
             [correction := change_scan(negative, PixelData=site.create_image("positive").PixelData)]
         )
         wait_for_status(site.gateway, correction, "pacs", "delivered")
-        site.send_retake(StudyInstanceUID=uid.generate_uid())  # It was queued after the correction.
+        site.send_first_image(StudyInstanceUID=uid.generate_uid())  # It is queued after the correction.
     finally:
         is_released.set()
-    site.read_message(correction)
-    assert wait_until(lambda: len(events) >= 2 and events, 120) == [">=R", "S"]
+    assert get_priority(site.read_message(correction)) == "S"
+    assert wait_until(lambda: len(events) >= 2 and events, 120) == ["NEG", "POS"]
 
 
 def check_retraction(site, original):

@@ -65,6 +65,7 @@ def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
     # These need a PACS, so test_destinations.py reads them.
     sample_names |= {"twinfer_gateway_destination_attempts_total", "twinfer_gateway_destination_report_count"}
     sample_names.add("twinfer_gateway_overdue_report_count")  # Needs a PACS, so test_pacs_query.py reads it.
+    sample_names.add("twinfer_gateway_hl7_late_refusals_total")  # Needs a PACS, so test_hl7.py reads it.
     sample_names |= {"twinfer_model_servable", "twinfer_gateway_request_seconds_bucket"}  # The next test has a model.
     sample_names.add("twinfer_gateway_canary_verdict")  # Needs a fault, so faults/test_canaries.py reads it.
     assert (
