@@ -49,7 +49,8 @@ class Site:
         return self.send_image(self.create_image("negative", **attributes))
 
     def send_first_image(self, **attributes):
-        assert self.send_image(scan := self.create_image("positive", **attributes)) == "S"
+        scan = self.create_image("positive", **attributes)
+        assert self.send_image(scan) == "S"
         return scan
 
     def restart_gateway(self, pattern, replacement):
