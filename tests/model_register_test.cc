@@ -292,6 +292,95 @@ TEST_F(ModelRegisterTest, ALateAnswerToTheListingIsNoPartOfTheBaseline) {
   EXPECT_FALSE(check_access(0, "south").is_ok());
 }
 
+TEST_F(ModelRegisterTest, ACommandWhoseListingIsDelayedUndoesNoLaterChange) {
+  publish_versions();
+  const auto other_network = internet_.create_network("other machine", vendor_, other_loop_);
+  client::Publisher publisher(other_loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  internet_.set_default_conditions({.delay = 10ms});
+  // The command is suspended in each of its steps until it has the listing.
+  for (Duration delay = 0ms; delay < 100ms; delay += 5ms) {
+    other_report_.reset();
+    publisher.list_models([&](const Result<client::ModelListing>& listing) {
+      publisher.change_version(*listing, {RecordKind::kRestriction, "tiny"},
+                               [this](Result<ServerReport> report) { other_report_ = std::move(report); });
+    });
+    loop_.run_for(delay);
+    other_loop_.set_paused(true);
+    loop_.run_for(1ms);
+    ASSERT_TRUE(restrict_model({"north"}).is_ok());
+    EXPECT_THAT(resume_change(), IsError(ErrorCode::kUnavailable, "another record supersedes"));
+    EXPECT_FALSE(check_access(0, "south").is_ok());
+  }
+}
+
+// The servers keep the commands' start times only in memory.
+TEST_F(ModelRegisterTest, DISABLED_ADelayedCommandUndoesNoLaterChangeAfterARestartOfAllServers) {
+  publish_versions();
+  const TimePoint start_time = loop_.get_time();
+  loop_.run_for(1s);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  cut_power();
+  publisher_->list_models(
+      [this](const Result<client::ModelListing>& listing) {
+        publisher_->change_version(*listing, {RecordKind::kRestriction, "tiny"},
+                                   [this](Result<ServerReport> report) { other_report_ = std::move(report); });
+      },
+      start_time);
+  EXPECT_THAT(resume_change(), IsError(ErrorCode::kUnavailable, "another record supersedes"));
+}
+
+TEST_F(ModelRegisterTest, ADelayedAnswerDoesNotMakeAnEarlierCommandALaterOne) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  const auto other_network = internet_.create_network("other machine", vendor_, other_loop_);
+  client::Publisher publisher(other_loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  internet_.set_default_conditions({.delay = 1ms});
+  bool has_paused = false;
+  internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& /*message*/) {
+    if (sender == vendor_ && !std::exchange(has_paused, true)) {
+      other_loop_.set_paused(true);
+    }
+  });
+  publisher.list_models([&](const Result<client::ModelListing>& listing) {
+    publisher.change_version(*listing, {RecordKind::kRestriction, "tiny"},
+                             [this](Result<ServerReport> report) { other_report_ = std::move(report); });
+  });
+  loop_.run_for(5s);
+  EXPECT_TRUE(has_paused && resume_change().is_ok());
+}
+
+TEST_F(ModelRegisterTest, AStartingServerGetsARestrictionFromSourcesWithBusyStores) {
+  publish_versions();
+  processes_[0].reset();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  for (const size_t index : {2, 4}) {
+    for (int count = 0; count < 400'000; ++count) {  // 4 s of tasks precede the store's next operation.
+      processes_[index]->executor->submit(0, [] {});
+    }
+    processes_[index]->store->get_records().verify_records();
+  }
+  restart_server(0);
+  start_replication(0);
+  ASSERT_TRUE(loop_.run_until([this] { return processes_[0]->catalog.check_caught_up().is_ok(); }, 5s));
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, AStartingServerAwaitsTheSlowAnswerOfAConnectedSource) {
+  publish_versions();
+  processes_[0].reset();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  processes_[4].reset();
+  internet_.set_message_observer([this](const auto& sender, const auto& receiver, transport::Message& /*message*/) {
+    if (sender.name == "server0" && receiver.name == "server2") {
+      internet_.set_link_conditions("server0", "server2", {.delay = 2s});
+    }
+  });
+  restart_server(0);
+  start_replication(0);
+  ASSERT_TRUE(loop_.run_until([this] { return processes_[0]->catalog.check_caught_up().is_ok(); }, 5s));
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+}
+
 TEST_F(ModelRegisterTest, ARollbackReplacesTheAcceptedActivationOfAnEarlierCommand) {
   publish_versions();
   suspend_change(second_activation_, VendorRequest::kCommit, renewed_vendor_);

@@ -348,7 +348,7 @@ def test_status_counts_no_pair_that_its_own_release_cannot_use(start_cluster, ru
             for name, listener in listeners.items():
                 executor.submit(answer_monitor, name, listener)
             result = run_twinfer("status", "--cluster", cluster.file, "--min-serving-pairs", 1, check=False)
-        assert (result.returncode, result.stdout.count("none of the protocol versions 10 to 10")) == (1, 2)
+        assert (result.returncode, result.stdout.count("none of the protocol versions 10 to 11")) == (1, 2)
 
 
 def test_a_pair_serves_with_a_connection_limit_below_the_size_of_its_link(start_cluster, run_twinfer, tmp_path):

@@ -8,6 +8,8 @@ namespace twinfer::cli {
 namespace {
 
 constexpr size_t kMaxVendorIoThreadCount = 4;
+// A command takes its position in the order of changes before it reads any file.
+const TimePoint kProcessStartTime = std::chrono::steady_clock::now();
 
 void print_warnings(const client::ServerReport& report) {
   for (const Error& failure : report.failures) {
@@ -83,7 +85,7 @@ Result<client::ServerReport> VendorRuntime::publish_version(const std::array<mod
 }
 
 Result<client::ModelListing> VendorRuntime::list_models() {
-  return wait_for_result<client::ModelListing>([&](auto on_done) { publisher_->list_models(on_done); });
+  return wait_for_result<client::ModelListing>([&](auto on_done) { publisher_->list_models(on_done, kProcessStartTime); });
 }
 
 Result<client::ServerReport> VendorRuntime::change_version(const client::ModelListing& listing,

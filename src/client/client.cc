@@ -230,7 +230,7 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
     return;
   }
   if (error.code == ErrorCode::kNotFound) {
-    ModelResolver::exchange_records({&channel, party}, *pending.request.version);
+    resolver_.exchange_records({&channel, party}, *pending.request.version);
   }
   if (error.code == ErrorCode::kResourceExhausted) {
     capacity_errors_.insert_or_assign(pending.request.version->id, error);

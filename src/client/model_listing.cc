@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "model/digest.h"
 #include "model/manifest.h"
 
 namespace twinfer::client {
@@ -47,12 +48,32 @@ void merge_records(const std::vector<ServerInventory>& inventories, const std::s
   listing.records.add_stored_records(std::move(records), verifier);
 }
 
+// A reported start time is never too early, so the earliest report of each command counts.
+std::set<std::string> list_later_record_digests(const std::vector<const ServerInventory*>& inventories,
+                                                TimePoint start_time) {
+  std::set<std::string> later_digests;
+  std::set<std::string> earlier_digests;
+  for (const ServerInventory* server : inventories) {
+    for (const wire::CommandAge& command : server->inventory.command_ages()) {
+      const bool is_later = server->inventory_time - std::chrono::milliseconds(command.age_ms()) > start_time;
+      (is_later ? later_digests : earlier_digests).insert(command.record_digest());
+    }
+  }
+  std::erase_if(later_digests, [&](const std::string& digest) { return earlier_digests.contains(digest); });
+  return later_digests;
+}
+
 }  // namespace
 
-Baseline create_baseline(const std::vector<const wire::ModelInventory*>& inventories, bool is_majority) {
-  Baseline baseline;
+std::string compute_record_digest(const wire::SignedRecord& record) {
+  return std::string(model::view_as_text(model::compute_digest({model::view_as_bytes(record.SerializeAsString())})));
+}
+
+Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority, TimePoint start_time) {
+  Baseline baseline{start_time, list_later_record_digests(inventories, start_time)};
   std::map<std::string, std::vector<uint64_t>> promised_numbers;
-  for (const wire::ModelInventory* inventory : inventories) {
+  for (const ServerInventory* server : inventories) {
+    const wire::ModelInventory* inventory = &server->inventory;
     for (const auto* records : {&inventory->records(), &inventory->revoked_records()}) {
       for (const wire::SignedRecord& signed_record : *records) {
         baseline.records.insert(signed_record.record());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "model/record_set.h"
 
 namespace twinfer::client {
@@ -31,6 +32,9 @@ struct VersionStatus {
 
 // The registers as of the first majority of answers to a command's first listing. The command replaces no later record.
 struct Baseline {
+  TimePoint start_time;  // Of the command.
+  // From compute_record_digest(): the records of commands that started later, which the answers may already show.
+  std::set<std::string> later_record_digests;
   std::set<std::string> records;  // Encoded. In force or revoked.
   // By model name. Each command that starts after those answers has a higher ballot number.
   std::map<std::string, uint64_t> ballot_numbers;
@@ -50,10 +54,13 @@ struct ServerInventory {
   uint32_t pair_id = 0;
   size_t party_index = 0;
   wire::ModelInventory inventory;
+  TimePoint inventory_time;  // In a listing: halfway between the request and the response.
 };
 
+std::string compute_record_digest(const wire::SignedRecord& record);
+
 // `is_majority`: the inventories are those of more than half of the servers.
-Baseline create_baseline(const std::vector<const wire::ModelInventory*>& inventories, bool is_majority);
+Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority, TimePoint start_time);
 
 // `inventories` has both servers of each pair in turn. Where servers disagree about a name's owner, the listing shows
 // the records of `organisation`.

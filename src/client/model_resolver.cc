@@ -20,6 +20,10 @@ VersionResult parse_description(Bytes description, const std::string& name, Mode
   return version;
 }
 
+bool reports_unavailability(const wire::ModelAnswer& answer) {
+  return answer.has_error() && decode_error(answer.error()).code == ErrorCode::kUnavailable;
+}
+
 }  // namespace
 
 void ModelResolver::resolve_model(const std::string& name, std::optional<ModelVersionId> version_id,
@@ -38,16 +42,37 @@ void ModelResolver::resolve_model(const std::string& name, std::optional<ModelVe
   }
   const Query query(name, version_id);
   Entry& entry = use_entry(query);
-  if (!entry.resolution && entry.is_resolved && is_current(query, entry)) {
+  const bool is_expired = !entry.has_timed_out && loop_.get_time() - entry.validation_time >= kCacheTimeout;
+  if (!entry.resolution && entry.is_resolved && !is_expired && is_current(query, entry)) {
     post_result(std::move(on_done), entry.version);
     return;
   }
   if (!entry.resolution) {
-    entry.resolution =
-        Resolution{.deadline = loop_.get_time() + kResolveTimeout,
-                   .is_owner_unknown = !records_.find_owner(name) && !verifier_.find_assigned_owner(name)};
+    start_resolution(query, entry);
   }
   entry.callbacks.push_back(std::move(on_done));
+}
+
+void ModelResolver::start_resolution(const Query& query, Entry& entry) {
+  const std::string& name = query.first;
+  entry.resolution = Resolution{.deadline = loop_.get_time() + kResolveTimeout,
+                                .is_owner_unknown = !records_.find_owner(name) && !verifier_.find_assigned_owner(name)};
+  if (entry.is_resolved && is_current(query, entry)) {  // A server must allow this hospital the version again.
+    entry.resolution->expired_version = std::exchange(entry.version, nullptr);
+  }
+}
+
+void ModelResolver::validate_entry(const Query& query, Entry& entry, const wire::ModelQuery& answered_query) {
+  const uint64_t current_time_ms = (loop_.get_time() - start_time_) / std::chrono::milliseconds(1);
+  const TimePoint send_time = start_time_ + std::chrono::milliseconds(std::min(answered_query.send_time_ms(), current_time_ms));
+  if (entry.resolution ? !answered_query.is_poll() : send_time - entry.validation_time < kCacheTimeout) {
+    entry.validation_time = std::max(entry.validation_time, send_time);
+  }
+  // This server may have missed a change during the same interruption.
+  if (!entry.resolution && entry.is_resolved && is_current(query, entry) &&
+      (entry.has_timed_out || send_time - entry.validation_time >= kCacheTimeout)) {
+    start_resolution(query, entry);
+  }
 }
 
 ModelResolver::Entry& ModelResolver::use_entry(const Query& query) {
@@ -67,6 +92,9 @@ void ModelResolver::clear_records() {
   refuted_keys_.clear();
   for (auto& [query, entry] : entries_) {
     entry.is_resolved = false;
+    if (entry.resolution) {
+      entry.resolution->expired_version = nullptr;
+    }
   }
 }
 
@@ -111,7 +139,7 @@ const model::LifecycleRecord* ModelResolver::find_blocking_record(const Query& q
 }
 
 void ModelResolver::refute_records(const Server& server, const Query& query, const wire::ModelAnswer& answer) {
-  if (answer.has_error() && decode_error(answer.error()).code == ErrorCode::kUnavailable) {
+  if (reports_unavailability(answer)) {
     return;  // The server may still be loading or copying its records.
   }
   for (auto next = unconfirmed_records_.begin(); next != unconfirmed_records_.end();) {
@@ -209,7 +237,11 @@ void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer&
       denial = version.get_error();
     }
   }
-  if (!entry.resolution || answer.query().is_poll()) {
+  const bool is_part_of_resolution = entry.resolution && !answer.query().is_poll();
+  if (!reports_unavailability(answer)) {
+    validate_entry(query, entry, answer.query());
+  }
+  if (!is_part_of_resolution) {
     return;
   }
   Resolution& resolution = *entry.resolution;
@@ -302,7 +334,7 @@ void ModelResolver::send_missing_records(const Server& server, const Query& quer
   }
 }
 
-void ModelResolver::exchange_records(const Server& server, const model::ModelVersion& version) {
+void ModelResolver::exchange_records(const Server& server, const model::ModelVersion& version) const {
   send_query({version.manifest.name, version.id}, server, &version, /*is_poll=*/true);
 }
 
@@ -345,7 +377,7 @@ bool ModelResolver::can_prove_absence(const Query& query, const Resolution& reso
 void ModelResolver::record_answer(Resolution& resolution, const Server& server, const wire::ModelAnswer& answer,
                                   TimePoint now) {
   Round& round = resolution.round;
-  if (answer.has_error() && decode_error(answer.error()).code == ErrorCode::kUnavailable) {
+  if (reports_unavailability(answer)) {
     resolution.unavailability = decode_error(answer.error());
     round.has_unavailable_server = true;
   } else {
@@ -411,10 +443,17 @@ std::optional<VersionResult> ModelResolver::select_result(const Query& query, co
 
 bool ModelResolver::advance_entry(const Query& query, Entry& entry) {
   if (entry.resolution) {
-    const std::optional<VersionResult> result = select_result(query, entry, *entry.resolution);
+    std::optional<VersionResult> result = select_result(query, entry, *entry.resolution);
     if (!result) {
       start_round_if_due(query, *entry.resolution);
       return true;
+    }
+    entry.has_timed_out = false;
+    if (!result->is_ok() && result->get_error().code == ErrorCode::kUnavailable && !entry.resolution->denial &&
+        entry.resolution->expired_version) {
+      entry.version = entry.resolution->expired_version;
+      entry.has_timed_out = is_current(query, entry);
+      result = entry.has_timed_out ? VersionResult(entry.version) : *result;
     }
     if (entry.resolution->owner_conflict) {
       records_.remove_name(query.first);
@@ -459,13 +498,14 @@ void ModelResolver::start_round_if_due(const Query& query, Resolution& resolutio
 }
 
 void ModelResolver::send_query(const Query& query, const Server& server, const model::ModelVersion* cached_version,
-                               bool is_poll) {
+                               bool is_poll) const {
   wire::ClientRequest request;
   wire::ModelQuery& message = *request.mutable_model_query();
   message.set_model_name(query.first);
   message.set_version_id(query.second ? query.second->to_bytes() : "");
   message.set_cached_version_id(cached_version == nullptr ? "" : cached_version->id.to_bytes());
   message.set_is_poll(is_poll);
+  message.set_send_time_ms((loop_.get_time() - start_time_) / std::chrono::milliseconds(1));
   server.first->send_request(server.second, request);
 }
 

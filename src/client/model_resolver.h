@@ -9,6 +9,9 @@
 // whose answer lacks a record gets it from this client. A name or a version is unavailable, and not unknown, while the
 // unreachable servers could have confirmed it.
 //
+// A result expires once no poll was answered for kCacheTimeout, as after a pause or a cut, and is then resolved again.
+// If the servers are unavailable until kResolveTimeout, it stays in use without a wait until one of them answers.
+//
 // A name is unavailable while servers of both parties have a later activation of another version that this client
 // cannot verify, as after the replacement of the vendor's CA. One server alone could have forged it.
 //
@@ -39,6 +42,7 @@ class ModelResolver {
 
   static constexpr Duration kResolveTimeout = std::chrono::seconds(6);
   static constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+  static constexpr Duration kCacheTimeout = std::chrono::seconds(2);
   // The servers of a ready pair have exchanged their activations, but both may have been down during the last one.
   static constexpr size_t kQuorumPairCount = 2;
   // Longer than a handshake and a query between regions.
@@ -50,7 +54,7 @@ class ModelResolver {
 
   ModelResolver(EventLoop& loop, RandomSource& random, const PairPool& pool,
                 const identity::SignatureVerifier& verifier, std::map<std::string, ModelVersionId> pinned_versions)
-      : loop_(loop), random_(random), pool_(pool), verifier_(verifier), pinned_versions_(std::move(pinned_versions)) {}
+      : loop_(loop), start_time_(loop.get_time()), random_(random), pool_(pool), verifier_(verifier), pinned_versions_(std::move(pinned_versions)) {}
 
   // Calls `on_done` once, within kResolveTimeout. kUnavailable means that no server can answer yet.
   void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, VersionCallback on_done);
@@ -62,7 +66,7 @@ class ModelResolver {
   bool needs_more_pairs() const;
   void handle_answer(const Server& server, const wire::ModelAnswer& answer, Bytes description);
   // Exchanges the records of `version` with a server that does not hold it.
-  static void exchange_records(const Server& server, const model::ModelVersion& version);
+  void exchange_records(const Server& server, const model::ModelVersion& version) const;
 
   // Polls for the retirement of `version`, as if it had just been resolved.
   void follow_version(const std::shared_ptr<const model::ModelVersion>& version);
@@ -100,6 +104,7 @@ class ModelResolver {
   struct Resolution {
     TimePoint deadline;
     bool is_owner_unknown = false;  // The client had no record of the name when the resolution started.
+    std::shared_ptr<const model::ModelVersion> expired_version;  // The result if the servers are unavailable.
     Round round;
     // Of all rounds. An answer does not name its round, so a round is complete only at 0.
     size_t pending_query_count = 0;
@@ -117,6 +122,9 @@ class ModelResolver {
   struct Entry {
     std::shared_ptr<const model::ModelVersion> version;  // A newer record may have replaced or retired it.
     bool is_resolved = false;                            // The last resolution succeeded.
+    bool has_timed_out = false;  // It returned the expired version.
+    // When the last answered query was sent. Its answer may have waited in a socket during a pause.
+    TimePoint validation_time;
     std::optional<Resolution> resolution;
     std::vector<VersionCallback> callbacks;  // Empty without `resolution`.
     TimePoint last_use_time;
@@ -136,6 +144,9 @@ class ModelResolver {
   };
 
   Entry& use_entry(const Query& query);
+  void start_resolution(const Query& query, Entry& entry);
+  // For an answer other than kUnavailable.
+  void validate_entry(const Query& query, Entry& entry, const wire::ModelQuery& answered_query);
   // Whether `record` would change the result of `query`, in which case a server that has it lists it in its answer.
   bool changes_result(const model::LifecycleRecord& record, const Query& query) const;
   const model::LifecycleRecord* find_blocking_record(const Query& query) const;
@@ -158,11 +169,12 @@ class ModelResolver {
   // failed.
   bool advance_entry(const Query& query, Entry& entry);
   void start_round_if_due(const Query& query, Resolution& resolution);
-  static void send_query(const Query& query, const Server& server, const model::ModelVersion* cached_version,
-                         bool is_poll);
+  void send_query(const Query& query, const Server& server, const model::ModelVersion* cached_version,
+                  bool is_poll) const;
   void post_result(VersionCallback callback, const VersionResult& result);
 
   EventLoop& loop_;
+  const TimePoint start_time_;
   RandomSource& random_;
   const PairPool& pool_;
   const identity::SignatureVerifier& verifier_;

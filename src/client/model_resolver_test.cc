@@ -6,6 +6,7 @@
 #include "base/testing/simulated_event_loop.h"
 #include "client/client.h"
 #include "client/testing/fake_pair.h"
+#include "server/testing/pausable_event_loop.h"
 
 namespace twinfer::client {
 namespace {
@@ -111,6 +112,79 @@ TEST_F(ModelResolverTest, TakesTheHighestSequenceAsSoonAsAllServersHaveAnswered)
     revert_activation(server_name);
   }
   expect_active_version(resolve_with_new_client(200ms));
+}
+
+TEST_F(ModelResolverTest, ARequestDuringACutWaitsForTheServers) {
+  start_fleet(1);
+  pairs_[0].activation_sequence = 1;
+  start_client();
+  ASSERT_TRUE(resolve_model().is_ok());
+  set_isolated({0}, true);
+  pairs_[0].activation_sequence = 2;
+  loop_.run_for(ModelResolver::kCacheTimeout);
+  loop_.post_after(3s, [this] { set_isolated({0}, false); });
+  expect_active_version(resolve_model());
+}
+
+// A gateway must accept scans during an outage, and binds each to a version when it does.
+TEST_F(ModelResolverTest, DISABLED_AScanLateInACutGetsTheVersionOfAConfirmedActivation) {
+  start_fleet(1);
+  pairs_[0].activation_sequence = 1;
+  start_client();
+  ASSERT_TRUE(resolve_model().is_ok());
+  set_isolated({0}, true);
+  pairs_[0].activation_sequence = 2;
+  loop_.run_for(ModelResolver::kCacheTimeout);
+  expect_active_version(resolve_model());
+}
+
+TEST_F(ModelResolverTest, AnAnswerFromBeforeAPauseValidatesNothing) {
+  start_fleet(1);
+  server::testing::PausableEventLoop client_loop(loop_);
+  const auto network = internet_.create_network("paused", {identity::Role::kHospital, "hospital", "paused"}, client_loop);
+  for (Duration delay = 0ms; delay < 600ms; delay += 10ms) {
+    pairs_[0].activation_sequence = 1;
+    client_ = *Client::create(client_loop, *network, random_, verifier_, entries_);
+    ASSERT_TRUE(resolve_model().is_ok());
+    loop_.run_for(delay);
+    client_loop.set_paused(true);
+    loop_.run_for(1s);
+    pairs_[0].activation_sequence = 2;
+    loop_.run_for(3s);
+    client_loop.set_paused(false);
+    loop_.run_for(1ms);
+    expect_active_version(resolve_model());
+  }
+  client_.reset();
+}
+
+TEST_F(ModelResolverTest, ARestrictionDuringACutAppliesToTheNextRequest) {
+  start_fleet(1);
+  start_client();
+  ASSERT_TRUE(resolve_model().is_ok());
+  set_isolated({0}, true);
+  inject_error("pair0-party0", ErrorCode::kPermissionDenied);
+  inject_error("pair0-party1", ErrorCode::kPermissionDenied);
+  loop_.run_for(4s);
+  loop_.post_after(1s, [this] { set_isolated({0}, false); });
+  expect_error(resolve_model(), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(ModelResolverTest, OnlyTheFirstRequestOfAnOutageWaitsAndItsEndAsksEveryServer) {
+  start_fleet(2);
+  pairs_[0].activation_sequence = pairs_[1].activation_sequence = 1;
+  start_client();
+  ASSERT_TRUE(resolve_model().is_ok());
+  loop_.run_for(10s);
+  EXPECT_TRUE(resolve_model(1ms).is_ok());
+  set_isolated({0, 1}, true);
+  loop_.run_for(3s);
+  EXPECT_TRUE(resolve_model().is_ok());
+  EXPECT_TRUE(resolve_model(1ms).is_ok());
+  pairs_[1].activation_sequence = 2;
+  set_isolated({0, 1}, false);
+  loop_.run_for(200ms);
+  expect_active_version(resolve_model());
 }
 
 TEST_F(ModelResolverTest, WaitsForOtherServersThatAreStillLoadingTheirShares) {

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxPendingRequestCount = 8;
 // From the answers of a majority, which show every confirmed record. A stalled server must not delay a rollback.
 constexpr Duration kListingTimeout = std::chrono::seconds(10);
+constexpr int kMaxInventoryRequestCount = 3;
 constexpr Duration kPreparationTimeout = std::chrono::seconds(30);
 // No server may delay a rollback for longer.
 constexpr Duration kMaxPreparationExtension = std::chrono::minutes(10);
@@ -126,11 +127,23 @@ void Publisher::continue_upload(Server& server) {
   }
 }
 
-void Publisher::request_inventory(Server& server) {
+void Publisher::request_inventory(Server& server, int request_count) {
   wire::VendorRequest request;
   request.set_get_inventory(true);
-  server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response, Buffer) {
+  const TimePoint request_time = loop_.get_time();
+  server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
     server.inventory = response.inventory();
+    server.inventory_time = request_time + (loop_.get_time() - request_time) / 2;
+    // The server measured the ages at some time during the request. If that decides which command started first,
+    // the request is repeated, since it may have stalled in one direction.
+    const auto is_ambiguous = [&](const wire::CommandAge& command) {
+      const TimePoint tie_time = command_start_time_ + std::chrono::milliseconds(command.age_ms());
+      return request_time <= tie_time && tie_time < loop_.get_time();
+    };
+    if (request_count < kMaxInventoryRequestCount && std::ranges::any_of(server.inventory.command_ages(), is_ambiguous)) {
+      request_inventory(server, request_count + 1);
+      return;
+    }
     const bool had_majority = call_.has_majority();
     call_.finish_server(server, {});
     if (!had_majority && call_.has_majority()) {
@@ -145,17 +158,18 @@ void Publisher::request_inventory(Server& server) {
 }
 
 Baseline Publisher::collect_baseline() const {
-  std::vector<const wire::ModelInventory*> inventories;
+  std::vector<const ServerInventory*> inventories;
   for (const Server& server : call_.get_servers()) {
     if (server.has_succeeded) {
-      inventories.push_back(&server.inventory);
+      inventories.push_back(&server);
     }
   }
-  return create_baseline(inventories, call_.has_majority());
+  return create_baseline(inventories, call_.has_majority(), command_start_time_);
 }
 
-void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done) {
-  call_.call_servers([this](Server& server) { request_inventory(server); },
+void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done, std::optional<TimePoint> start_time) {
+  command_start_time_ = start_time.value_or(loop_.get_time());
+  call_.call_servers([this](Server& server) { request_inventory(server, 1); },
                      [this, on_done = std::move(on_done)](ServerReport report) mutable {
                        call_timer_.cancel_callbacks();
                        if (report.failures.size() == call_.get_servers().size()) {

@@ -25,8 +25,8 @@ class Publisher {
   // The mean over the servers of the share's received fraction.
   double get_upload_progress() const;
 
-  // Fails only if no server answers.
-  void list_models(Callback<void(Result<ModelListing>)> on_done);
+  // Fails only if no server answers. `start_time` is that of the command, by default the current time.
+  void list_models(Callback<void(Result<ModelListing>)> on_done, std::optional<TimePoint> start_time = std::nullopt);
 
   // Fails if `listing` shows another owner. Call it before publish_version(), which a server with an empty disk
   // accepts.
@@ -57,7 +57,7 @@ class Publisher {
 
   void begin_upload(Server& server);
   void continue_upload(Server& server);
-  void request_inventory(Server& server);
+  void request_inventory(Server& server, int request_count);
   Baseline collect_baseline() const;
   Result<model::LifecycleRecord> complete_change(const ModelListing& listing, model::LifecycleRecord change) const;
   // Passes on whether no leader has reported a bundle of the version.
@@ -77,7 +77,10 @@ class Publisher {
   QuorumCall call_;
   RegisterProposer proposer_;
 
-  Baseline listing_baseline_;  // Of the running listing.
+  // Of the running listing.
+  TimePoint command_start_time_;
+  Baseline listing_baseline_;
+
   std::shared_ptr<const model::ModelVersion> upload_version_;
   wire::SignedRecord upload_claim_;
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;

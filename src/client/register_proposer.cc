@@ -211,13 +211,18 @@ std::set<std::string> RegisterProposer::find_overtaken_keys(const model::RecordS
   const bool precedes_baseline =
       find_latest_vote().accepted_number() <=
       (baseline_number == change_.baseline.ballot_numbers.end() ? 0 : baseline_number->second);
-  if (precedes_baseline) {
-    return {};
-  }
+  const auto is_later = [&](const wire::SignedRecord& record) {
+    if (change_.baseline.later_record_digests.contains(compute_record_digest(record))) {
+      return true;
+    }
+    if (precedes_baseline) {
+      return false;
+    }
+    return !change_.baseline.records.contains(record.record());
+  };
   std::set<std::string> keys;
   for (const auto& [key, record] : records.get_records()) {
-    if (!change_.baseline.records.contains(record.signed_record.record()) &&
-        !change_.own_records.contains(record.signed_record.SerializeAsString())) {
+    if (is_later(record.signed_record) && !change_.own_records.contains(record.signed_record.SerializeAsString())) {
       keys.insert(key);
     }
   }
@@ -249,6 +254,12 @@ void RegisterProposer::send_accept() {
     wire::SignedRecord& signed_record = records_by_key[model::get_record_key(record)];
     signed_record = model::sign_lifecycle_record(record, vendor_.signer, vendor_.scope);
     change_.own_records.insert(signed_record.SerializeAsString());
+    if (record.is_replaceable()) {
+      wire::CommandAge& command = *change_.proposal.add_command_ages();
+      command.set_record_digest(compute_record_digest(signed_record));
+      command.set_age_ms(
+          static_cast<uint32_t>((loop_.get_time() - change_.baseline.start_time) / std::chrono::milliseconds(1)));
+    }
   }
   for (const auto& [key, signed_record] : records_by_key) {
     *change_.proposal.add_records() = signed_record;

@@ -5,7 +5,7 @@
 // 2. Check the change against that value, add its records, and have a majority accept the result.
 // 3. Commit, which puts the value in force. Servers, clients and gateways pass on only committed records.
 //
-// So a confirmed change never yields to a command that had already listed a majority when it started.
+// So a confirmed change never yields to a command that started earlier: see Baseline.
 #pragma once
 
 #include "client/quorum_call.h"

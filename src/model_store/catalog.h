@@ -99,6 +99,7 @@ class ModelCatalog {
   void put_record(model::VerifiedRecord record);
   void set_records(model::RecordSet records);
   void mark_loaded() { is_loaded_ = true; }
+  bool is_loaded() const { return is_loaded_; }
   void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
   // kUnavailable while a starting server copies the records that it has missed.
   Status check_caught_up() const;

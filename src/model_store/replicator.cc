@@ -12,10 +12,8 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kResponseTimeout = 3s;
 constexpr size_t kMaxPendingChunkCount = 4;
 constexpr size_t kCatchUpSourceCount = 8;
-// Longer than a handshake and a query. A pair must serve even if no other pair is reachable.
-constexpr Duration kCatchUpTimeout = 1s;
-// The timeout is counted in these steps, so that a slow start or a blocked event loop uses only one of them.
-constexpr Duration kCatchUpTimerInterval = 50ms;
+// Longer than a handshake. A pair must serve even if no other pair is reachable.
+constexpr Duration kCatchUpConnectTimeout = 1s;
 // The delay before the next catch-up grows by this step, up to kRoundInterval.
 constexpr Duration kCatchUpBackoffStep = 10ms;
 
@@ -97,14 +95,6 @@ void ModelReplicator::start_catch_up() {
   for (size_t index = 0; index < sources.size(); ++index) {
     request_records(index, *sources[index]);
   }
-  schedule_catch_up_timeout(kCatchUpTimeout);
-}
-
-void ModelReplicator::schedule_catch_up_timeout(Duration remaining_time) {
-  loop_.post_after(kCatchUpTimerInterval, catch_up_->lifetime.bind_callback([this, remaining_time] {
-    remaining_time > kCatchUpTimerInterval ? schedule_catch_up_timeout(remaining_time - kCatchUpTimerInterval)
-                                           : finish_catch_up();
-  }));
 }
 
 void ModelReplicator::request_records(size_t link_index, const config::Endpoint& source) {
@@ -137,6 +127,7 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
   catch_up_->links[link_index] =
       std::make_unique<transport::ModelStoreLink>(loop_, network_, source, kResponseTimeout, request_inventory,
                                                   [close_link](const Error& /*error*/) { close_link(); });
+  catch_up_->links[link_index]->set_connect_timeout(kCatchUpConnectTimeout);
 }
 
 void ModelReplicator::finish_catch_up() {

@@ -13,8 +13,8 @@ namespace twinfer::model_store {
 
 // Each round asks one random server, so the cost does not grow with the fleet, and a change reaches n servers in about
 // log(n) rounds. Before the first round, and before the server answers hospitals, it takes the records of several
-// servers at once, since any one of them may have been down too. The server serves after a timeout. Since its disk may
-// be old or empty, it votes only after it has copied the records and ballots of one server that votes, or of all other
+// servers at once, since any one of them may have been down too. It awaits each one that completes the handshake
+// until the link's timeout. Since its disk may be old or empty, it votes only after it has copied the records and ballots of one server that votes, or of all other
 // servers of its operator. Used on the server's event loop.
 class ModelReplicator {
  public:
@@ -46,7 +46,6 @@ class ModelReplicator {
     std::set<std::string> seen_records;
     wire::ModelInventory offered;        // Only the names, the registers and whether any source has caught up.
     std::set<std::string> source_names;  // Those that have answered.
-    Lifetime lifetime;
   };
 
   std::vector<const config::Endpoint*> list_sources() const;
@@ -54,7 +53,6 @@ class ModelReplicator {
   // Repeats until the server votes.
   void start_catch_up();
   void request_records(size_t link_index, const config::Endpoint& source);
-  void schedule_catch_up_timeout(Duration remaining_time);
   void finish_catch_up();
   void copy_registers(const wire::ModelInventory& offered, std::set<std::string> source_names);
   void schedule_round(Duration mean_delay);

@@ -166,6 +166,7 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
   } else if (request.has_prepare()) {
     store_.get_registers().promise_ballot(request.prepare(), peer.organisation, on_done);
   } else if (request.has_accept()) {
+    command_log_.add_commands(peer.organisation, request.accept(), loop_.get_time());
     store_.get_registers().accept_proposal(request.accept(), peer.organisation, on_done);
   } else if (request.has_commit()) {
     store_.get_records().commit_records(
@@ -201,8 +202,16 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     response.set_serves_no_version(!is_abandoned && serves_no_version_(version_id));
     send_response(peer_id, response);
   } else if (request.has_get_inventory()) {
-    store_.request_inventory(on_done,
-                             peer.role == identity::Role::kVendor ? std::optional(peer.organisation) : std::nullopt);
+    const auto vendor = peer.role == identity::Role::kVendor ? std::optional(peer.organisation) : std::nullopt;
+    auto send_inventory = [this, vendor, on_done](Result<wire::ModelInventory> inventory) mutable {
+      if (inventory.is_ok() && vendor) {
+        command_log_.list_commands(*vendor, loop_.get_time(), *inventory);
+      }
+      on_done(inventory);
+    };
+    // The store's queue may be planning a version, and it holds nothing that this server has confirmed.
+    store_.is_loaded() ? send_inventory(store_.get_inventory(vendor))
+                       : store_.request_inventory(peers_.at(peer_id).lifetime.bind_callback(send_inventory), vendor);
   } else {
     return make_error(ErrorCode::kProtocolViolation, "the vendor request has an unknown kind");
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "model_store/command_log.h"
 #include "model_store/store.h"
 #include "publish.pb.h"
 #include "transport/network.h"
@@ -64,6 +65,7 @@ class ModelService {
   Callback<bool(ModelVersionId)> prepare_activation_;
   Callback<bool(ModelVersionId)> lacks_bundles_;
   Callback<bool(ModelVersionId)> abandon_preparation_;
+  CommandLog command_log_;
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
   Callback<bool(ModelVersionId)> serves_no_version_ = [](ModelVersionId) { return false; };

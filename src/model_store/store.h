@@ -20,6 +20,7 @@ class ModelStore {
   ShareStore& get_shares() { return shares_; }
   RecordStore& get_records() { return records_; }
   RegisterStore& get_registers() { return registers_; }
+  bool is_loaded() const { return catalog_.is_loaded(); }
   void set_catching_up(bool is_catching_up) { catalog_.set_catching_up(is_catching_up); }
   void set_inventory_extension(std::function<void(wire::ModelInventory&, bool is_for_vendor)> extend_inventory) {
     extend_inventory_ = std::move(extend_inventory);

@@ -7,6 +7,8 @@ namespace {
 
 // Holds the inventory of a full server.
 constexpr size_t kMaxResponseBytes = size_t{64} << 20;
+// The connect timeout is counted in these steps, so that any blockage uses only one of them.
+constexpr Duration kConnectTimerInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -19,12 +21,20 @@ ModelStoreLink::ModelStoreLink(EventLoop& loop, Network& network, const Endpoint
           fail_link(connection.get_error());
           return;
         }
+        timer_.cancel_callbacks();
         connection_ = *std::move(connection);
         connection_->start_receiving({.max_header_bytes = kMaxResponseBytes, .max_payload_bytes = kMaxResponseBytes},
                                      {.on_message = [this](Message message) { handle_message(std::move(message)); },
                                       .on_closed = [this](Error error) { fail_link(std::move(error)); }});
         on_connected();
       }));
+}
+
+void ModelStoreLink::set_connect_timeout(Duration timeout) {
+  loop_.post_after(kConnectTimerInterval, timer_.bind_callback([this, timeout] {
+    timeout > kConnectTimerInterval ? set_connect_timeout(timeout - kConnectTimerInterval)
+                                    : fail_link(make_error(ErrorCode::kDeadlineExceeded, "the handshake timed out"));
+  }));
 }
 
 void ModelStoreLink::send_request(const wire::VendorRequest& request, Payload payload, ResponseCallback on_response) {
@@ -59,6 +69,7 @@ void ModelStoreLink::restart_timer() {
 void ModelStoreLink::fail_link(Error error) {
   connection_.reset();
   timer_.cancel_callbacks();
+  lifetime_.cancel_callbacks();
   std::exchange(on_failed_, nullptr)(std::move(error));
 }
 

@@ -19,6 +19,10 @@ class ModelStoreLink {
   ModelStoreLink(EventLoop& loop, Network& network, const Endpoint& endpoint, Duration response_timeout,
                  Callback<void()> on_connected, Callback<void(Error)> on_failed);
 
+  // Fails the link unless it connects within `timeout`. A blocked event loop or a pause uses little of that time.
+  void set_connect_timeout(Duration timeout);
+  // Requires on_connected.
+  std::string get_peer_authority_key() const { return connection_->get_peer_authority_key(); }
   // Requires on_connected.
   void send_request(const wire::VendorRequest& request, Payload payload, ResponseCallback on_response);
   size_t get_pending_count() const { return pending_.size(); }

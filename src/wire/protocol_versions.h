@@ -20,14 +20,18 @@ struct VersionRange {
 };
 
 struct ProtocolVersions {
-  VersionRange client{10, 10};
-  VersionRange peer{1, 3};
+  VersionRange client{10, 11};
+  VersionRange peer{1, 4};
   VersionRange dealer{1, 2};
 
   const VersionRange& get_range(Protocol protocol) const {
     return protocol == Protocol::kClient ? client : protocol == Protocol::kPeer ? peer : dealer;
   }
 };
+
+// The first versions with ClientRequest.usage_flush_id, and with the messages that copy usage counters.
+inline constexpr int kFirstClientVersionWithUsageFlush = 11;
+inline constexpr int kFirstPeerVersionWithUsageCopies = 4;
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.
