@@ -86,6 +86,7 @@ class InferRun {
     check_for_pauses();
     resolve_model(version_id, status);
     loop_.run_until_stopped();
+    flush_usage();
     if (error_count_ > 0) {
       return make_error(ErrorCode::kUnavailable, "{} of {} scans have no result{}; the first error: {}", error_count_,
                         scans_.size(), overlay_paths_.empty() ? "" : " or no overlay", first_error_message_);
@@ -137,6 +138,21 @@ class InferRun {
             loop_.request_stop();
           }
         });
+  }
+
+  void flush_usage() {
+    started_count_ = scans_.size();  // No scan starts after an error of the output.
+    bool has_ended = false;
+    client_.get_fleet_reporter().flush_usage([&](const Status& status) {
+      if (!status.is_ok()) {
+        fmt::print(stderr, "warning: {}\n", status.get_error().message);
+      }
+      has_ended = true;
+      loop_.request_stop();
+    });
+    while (!has_ended) {
+      loop_.run_until_stopped();
+    }
   }
 
   void start_scans() {

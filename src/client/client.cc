@@ -139,6 +139,9 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
   }
+  if (response.has_stored_usage_id()) {
+    reporter_.handle_stored_usage(channel, party, response.stored_usage_id());
+  }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
     const wire::ModelAnswer& answer = response.model_answer();
@@ -201,8 +204,8 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
       }
       pending.last_pair_id = pair.id;
       const model::ModelVersion& version = *pending.request.version;
-      reporter_.count_request(attempt.get_channel(), version, resolver_.find_owner(version.manifest.name).value_or(""),
-                              attempt.get_id());
+      pending.usage = reporter_.count_request(attempt.get_channel(), version, resolver_.find_owner(version.manifest.name).value_or(""),
+                              attempt.get_id(), /*is_canary=*/pending.request.pair_id.has_value());
       finish_request(pending, attempt.take_output());
     }
   }
@@ -497,7 +500,8 @@ void Client::finish_request(PendingRequest& pending, Result<OutputShares> output
                        .result = AttemptResult(),
                        .attempt_count = uint32_t(pending.summaries.size()),
                        .attempts = std::move(pending.summaries),
-                       .pair_id = pending.last_pair_id};
+                       .pair_id = pending.last_pair_id,
+                       .usage = std::move(pending.usage)};
   if (!output.is_ok()) {
     response.is_version_deleted = is_version_deleted(pending);
     response.result =

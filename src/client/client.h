@@ -77,6 +77,7 @@ struct Response {
   // The error is final: the vendor signed the version's forced retirement. Without this flag, kNotFound only means that
   // the pairs that were tried lack the version.
   bool is_version_deleted = false;
+  std::optional<wire::StoredUsageCounter> usage;  // Of a success. See FleetReporter::count_request().
 };
 
 using ResponseCallback = Callback<void(Response)>;
@@ -104,6 +105,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // Applies the denial of a canary to the waiting requests of its version, as if that pair had denied each of them.
   void deny_waiting_requests(ModelVersionId version_id, PairId pair_id, const Error& denial);
   const PairPool& get_pair_pool() const { return pool_; }
+  FleetReporter& get_fleet_reporter() { return reporter_; }
   const PlacementTracker& get_placements() const { return placements_; }
 
   // Finds `version_id`, or else the active version of `name`. Call it for each request: the answer comes from a cache
@@ -154,6 +156,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
     std::optional<Error> last_error;
     std::map<PairId, TimePoint> earliest_retry_times;
     size_t denial_count = 0;
+    std::optional<wire::StoredUsageCounter> usage;
   };
   struct OpenAttempt {
     RequestIndex request_index = 0;
@@ -203,7 +206,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   const ClientOptions options_;
   PairPool pool_;
   PlacementTracker placements_{loop_, pool_};
-  FleetReporter reporter_{pool_, options_.get_day};
+  FleetReporter reporter_{loop_, pool_, options_.get_day};
   ModelResolver resolver_;
   admission::Router router_;
   std::map<RequestIndex, PendingRequest> requests_;

@@ -94,6 +94,10 @@ class PairChannel {
   size_t get_attempt_count() const { return attempt_count_; }
   UploadWindow& get_upload_window() { return upload_window_; }
 
+  // Of the client protocol. 0 if the server is not connected.
+  int get_protocol_version(Party party) const {
+    return get_link(party).connection ? get_link(party).connection->get_protocol_version() : 0;
+  }
   // Discards the request if the server is not connected.
   void send_request(Party party, const wire::ClientRequest& request, transport::Payload payload = {});
 

@@ -7,6 +7,7 @@
 #include "gateway/evaluation/canary_service.h"
 #include "gateway/evaluation/pair_update_cache.h"
 #include "gateway/evaluation/record_storage.h"
+#include "gateway/evaluation/usage_reporter.h"
 
 namespace twinfer::gateway {
 
@@ -50,6 +51,7 @@ class Gateway {
   const std::unique_ptr<client::Client> client_;
   PairUpdateCache pair_update_cache_;
   RecordStorage record_storage_;
+  UsageReporter usage_reporter_{loop_, disk_executor_, *client_, spool_, config_.node.identity.organisation};
   CanaryService canary_service_;
   Telemetry telemetry_;
   imaging::DecoderPool decoders_;

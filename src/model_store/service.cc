@@ -95,10 +95,11 @@ void ModelService::accept_connection(std::unique_ptr<transport::Connection> conn
     return;
   }
   const auto has_same_role = [&](const auto& entry) { return entry.second.connection->get_peer().role == peer.role; };
-  if (static_cast<size_t>(std::ranges::count_if(peers_, has_same_role)) >= kMaxConnectionCount) {
+  const size_t max_count = peer.role == identity::Role::kVendor ? kMaxVendorConnectionCount : kMaxServerConnectionCount;
+  if (static_cast<size_t>(std::ranges::count_if(peers_, has_same_role)) >= max_count) {
     connection->send_message(
         make_response(make_error(ErrorCode::kResourceExhausted, "the server already has {} {} connections",
-                                 kMaxConnectionCount, identity::get_role_name(peer.role))));
+                                 max_count, identity::get_role_name(peer.role))));
     return;
   }
   const uint64_t peer_id = next_peer_id_++;
@@ -123,6 +124,12 @@ void ModelService::handle_message(uint64_t peer_id, transport::Message message) 
 
 Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& request, Buffer payload) {
   const identity::Identity& peer = peers_.at(peer_id).connection->get_peer();
+  if ((request.has_usage_cursor() || request.has_failed_checks()) && peer.role == identity::Role::kServer &&
+      handle_server_request_) {
+    handle_server_request_(request, peers_.at(peer_id).lifetime.bind_callback(
+                                        [this, peer_id](const wire::VendorResponse& response) { send_response(peer_id, response); }));
+    return {};
+  }
   if (!request.has_get_inventory() && request.has_read_chunk() != (peer.role == identity::Role::kServer)) {
     return make_error(ErrorCode::kPermissionDenied, "{} may not {} models", peer.to_string(),
                       request.has_read_chunk() ? "read" : "change");

@@ -14,7 +14,9 @@ namespace twinfer::model_store {
 // Serves vendors, and the other servers of this operator. Used on the server's event loop.
 class ModelService {
  public:
-  static constexpr size_t kMaxConnectionCount = 16;  // Of each role.
+  static constexpr size_t kMaxVendorConnectionCount = 16;
+  // A starting server that is refused would miss this one's records.
+  static constexpr size_t kMaxServerConnectionCount = 64;
   static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
 
   // `prepare_activation` returns whether the vendor need not wait any longer. `abandon_preparation` returns
@@ -46,6 +48,9 @@ class ModelService {
   void set_preparation_planner(Callback<std::optional<Duration>(ModelVersionId)> plan_preparation) {
     plan_preparation_ = std::move(plan_preparation);
   }
+  // Answers `usage_cursor` and `failed_checks`, which are refused without it.
+  using ServerRequestHandler = Callback<void(const wire::VendorRequest&, Callback<void(wire::VendorResponse)>)>;
+  void set_server_request_handler(ServerRequestHandler handler) { handle_server_request_ = std::move(handler); }
 
  private:
   struct Peer {
@@ -65,6 +70,7 @@ class ModelService {
   Callback<bool(ModelVersionId)> prepare_activation_;
   Callback<bool(ModelVersionId)> lacks_bundles_;
   Callback<bool(ModelVersionId)> abandon_preparation_;
+  ServerRequestHandler handle_server_request_;
   CommandLog command_log_;
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;

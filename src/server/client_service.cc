@@ -235,7 +235,22 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
   if (request.has_usage_counter()) {
     return usage_.add_client_counter(client.connection->get_peer().organisation, request.usage_counter());
   }
+  if (request.has_usage_flush_id()) {
+    client.usage_flush = {request.usage_flush_id(), usage_.request_write()};
+    return {};
+  }
   return make_error(ErrorCode::kProtocolViolation, "the request has no known kind");
+}
+
+void ClientService::answer_usage_flushes() {
+  for (auto& [client_id, client] : clients_) {
+    if (client.usage_flush && client.usage_flush->second <= usage_.get_write_count()) {
+      wire::ClientResponse response;
+      response.set_stored_usage_id(client.usage_flush->first);
+      client.usage_flush.reset();
+      client.connection->send_message(response);
+    }
+  }
 }
 
 void ClientService::answer_query(const Client& client, const wire::ModelQuery& query) const {
@@ -445,6 +460,7 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
 void ClientService::broadcast_load() {
   server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
   close_slow_readers();
+  answer_usage_flushes();
   const wire::LoadReport report = callbacks_.report_load();
   if (supply_monitor_.update_versions(server_.catalog, report, callbacks_.get_supply_state, server_.loop.get_time())) {
     for (const auto& [client_id, client] : clients_) {

@@ -52,6 +52,8 @@ class ClientService {
     std::map<AttemptId, bool> open_attempts;  // True if cancelled.
     std::optional<wire::ClientDescription> description;
     bool has_pending_versions = false;  // Only a gateway reports them.
+    // Of the last usage flush, until it is answered: its id, and the result of UsageRecorder::request_write().
+    std::optional<std::pair<uint64_t, uint64_t>> usage_flush;
   };
   struct Hospital {
     size_t connection_count = 0;
@@ -69,6 +71,7 @@ class ClientService {
   Status check_queue_quota(const Hospital& hospital, size_t charged_bytes) const;
   void close_client(uint64_t client_id, const Error& error);
   void close_slow_readers();
+  void answer_usage_flushes();
   void send_load(uint64_t client_id, const wire::LoadReport& report);
   void broadcast_load();
 

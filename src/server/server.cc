@@ -89,7 +89,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
       usage_recorder_(
-          resources.loop, resources.usage_executor, resources.usage_store, config_.location.party,
+          resources.loop, resources.usage_executor, resources.random, resources.usage_store, config_.location.party,
           usage::compute_pair_id(config_.node.cluster.pairs.at(config_.location.pair_index).servers[0].identity.name,
                                  config_.node.cluster.pairs.at(config_.location.pair_index).servers[1].identity.name)),
       client_service_(
@@ -118,6 +118,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                                              config_, *catalog_.find_version(version_id), kPreparationTargetCount))
                                        : std::nullopt;
   });
+  model_service_.set_server_request_handler(std::bind_front(&Server::answer_server, this));
   model_service_.set_idle_check([this](ModelVersionId version_id) {
     const wire::LoadReport report = report_load();
     const auto has_bundles = [](const wire::VersionLoad& version) { return version.bundle_count() > 0; };
@@ -189,6 +190,14 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
   }
 }
 
+void Server::answer_server(const wire::VendorRequest& request, Callback<void(wire::VendorResponse)> on_done) {
+  usage_recorder_.read_changes(request.usage_cursor(), [on_done = std::move(on_done)](wire::UsageChanges changes) mutable {
+    wire::VendorResponse response;
+    *response.mutable_usage_changes() = std::move(changes);
+    on_done(std::move(response));
+  });
+}
+
 void Server::destroy_session() {
   retention_timer_.cancel_callbacks();
   retained_weights_ = model_store_.get_shares().list_loaded_models();
@@ -206,7 +215,7 @@ void Server::start_session(Handshake handshake) {
   }));
   placement_.set_session_memory(std::min(context_.get_session_memory_bytes(), handshake.partner_memory_bytes));
   placement_.update_assignment();
-  session_ = std::make_unique<Session>(context_, std::move(handshake), [this](const Error& reason) {
+  session_ = std::make_unique<Session>(context_, usage_recorder_, std::move(handshake), [this](const Error& reason) {
     destroy_session();
     if (connector_ != nullptr) {
       connector_->handle_failure(reason);
@@ -221,6 +230,7 @@ void Server::set_cluster(config::ClusterConfig cluster) {
   model_store_.get_records().verify_records();
   placement_.update_assignment();
   client_service_.handle_cluster_change();
+  usage_replicator_.update_sources();
 }
 
 Status Server::check_readiness() const {

@@ -11,6 +11,7 @@
 #include "server/monitor_service.h"
 #include "server/session/connector.h"
 #include "server/session/session.h"
+#include "server/usage_replicator.h"
 
 namespace twinfer::server {
 
@@ -65,6 +66,8 @@ class Server {
   // Loads the active versions after `previous_id`, one at a time, while the first session connects.
   void preload_weights(std::optional<ModelVersionId> previous_id);
   void accept_connection(std::unique_ptr<transport::Connection> connection);
+  // For the requests of the operator's other servers that do not concern the model store.
+  void answer_server(const wire::VendorRequest& request, Callback<void(wire::VendorResponse)> on_done);
   void start_session(Handshake handshake);
   void destroy_session();
   void submit_attempt(std::unique_ptr<Attempt> attempt);
@@ -86,6 +89,7 @@ class Server {
   dealer::DealerClient dealer_client_;
   ServerContext context_;
   UsageRecorder usage_recorder_;
+  UsageReplicator usage_replicator_{context_.loop, context_.network, config_.node, usage_recorder_};
   ClientService client_service_;
   MonitorService monitor_service_{context_, client_service_, usage_recorder_};
   std::unique_ptr<Connector> connector_;  // Null during a drain.

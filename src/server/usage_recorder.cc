@@ -4,11 +4,12 @@
 
 namespace twinfer::server {
 
-UsageRecorder::UsageRecorder(EventLoop& loop, Executor& executor, std::shared_ptr<usage::CounterStore> store,
+UsageRecorder::UsageRecorder(EventLoop& loop, Executor& executor, RandomSource& random, std::shared_ptr<usage::CounterStore> store,
                              Party party, uint32_t pair_id)
     : loop_(loop),
       executor_(executor),
       store_(std::move(store)),
+      process_id_(store_ == nullptr ? 0 : random.generate_uint64() | 1),
       attempt_counters_(party == Party::kLeader ? wire::UsageCounter::SOURCE_PARTY0 : wire::UsageCounter::SOURCE_PARTY1,
                         pair_id) {}
 
@@ -40,7 +41,7 @@ Status UsageRecorder::add_client_counter(const std::string& hospital_name, wire:
     return add_context(status.get_error(), "invalid usage counter");
   }
   const uint32_t current_day = usage::get_current_day();
-  if (counter.day() >= current_day - usage::kRetainedDayCount && counter.day() <= current_day + 1 &&
+  if (store_ != nullptr && counter.day() >= current_day - usage::kRetainedDayCount && counter.day() <= current_day + 1 &&
       queued_counters_[hospital_name].get_size() < kMaxUnwrittenCounterCount) {
     add_counter(counter);
   }
@@ -60,6 +61,49 @@ void UsageRecorder::read_page(const wire::UsageQuery& query, uint64_t view_diges
         return store->read_page(query, view_digest);
       },
       std::move(on_done));
+}
+
+uint64_t UsageRecorder::request_write() {
+  // A running write lacks the queued counters.
+  requested_write_count_ = write_count_ + (is_writing_ ? 1 : 0) + (queued_counters_.empty() ? 0 : 1);
+  if (write_count_ < requested_write_count_) {
+    schedule_write();
+  }
+  return requested_write_count_;
+}
+
+void UsageRecorder::read_changes(const wire::UsageCursor& cursor, Callback<void(wire::UsageChanges)> on_done) {
+  run_in_background(
+      executor_, 0, loop_,
+      [store = store_, cursor, process_id = process_id_] {
+        if (store != nullptr) {
+          if (Result<wire::UsageChanges> changes = store->read_changes(cursor, process_id); changes.is_ok()) {
+            return *std::move(changes);
+          }
+        }
+        wire::UsageChanges changes;
+        *changes.mutable_next_cursor() = cursor;
+        return changes;
+      },
+      std::move(on_done));
+}
+
+void UsageRecorder::merge_changes(const std::string& source_name, const wire::UsageChanges& changes,
+                                  Task request_next_page) {
+  run_in_background(
+      executor_, 0, loop_,
+      [store = store_, counters = std::vector(changes.counters().begin(), changes.counters().end())] {
+        return counters.empty() ? Status() : store->merge_copies(counters);
+      },
+      lifetime_.bind_callback([this, source_name, cursor = changes.next_cursor(), has_more = changes.has_more(),
+                               request_next_page = std::move(request_next_page)](const Status& status) mutable {
+        if (status.is_ok()) {
+          cursors_[source_name] = cursor;
+        } else {
+          spdlog::warn("cannot store the usage counts of {}: {}", source_name, status.get_error().message);
+        }
+        loop_.post_after(status.is_ok() && has_more ? Duration::zero() : kCopyInterval, std::move(request_next_page));
+      }));
 }
 
 void UsageRecorder::add_counter(const wire::UsageCounter& counter) {
@@ -86,6 +130,7 @@ void UsageRecorder::schedule_write() {
 void UsageRecorder::write_counters() {
   submitted_counters_ = list_unwritten_counters();
   queued_counters_.clear();
+  is_writing_ = true;
   run_in_background(
       executor_, 0, loop_,
       [store = store_, counters = submitted_counters_, owners = model_owners_] {
@@ -99,8 +144,9 @@ void UsageRecorder::write_counters() {
         if (!std::exchange(has_write_failed_, !status.is_ok()) && !status.is_ok()) {
           spdlog::error("cannot write the usage counts, retrying: {}", status.get_error().message);
         }
-        is_write_scheduled_ = false;
-        if (!queued_counters_.empty() || owners != model_owners_) {
+        write_count_ += status.is_ok() ? 1 : 0;
+        is_writing_ = is_write_scheduled_ = false;
+        if (write_count_ < requested_write_count_ || !queued_counters_.empty() || owners != model_owners_) {
           schedule_write();
         }
       }));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/event_loop.h"
+#include "base/random.h"
 #include "usage/counter_store.h"
 
 namespace twinfer::server {
@@ -10,12 +11,14 @@ class UsageRecorder {
  public:
   // A crash loses the counts of this time. It also bounds the rate of syncs beside the ledger's.
   static constexpr Duration kWriteDelay = std::chrono::milliseconds(100);
+  // After the last page of another server's changes.
+  static constexpr Duration kCopyInterval = std::chrono::seconds(1);
   // Of one hospital. Each run of `twinfer infer` has its own counter.
   static constexpr size_t kMaxDailyCounterCount = 100'000;
   static constexpr size_t kMaxUnwrittenCounterCount = 1024;
 
   // Tasks on `executor` block on `store`. Without a store, as in simulations, the counters are checked and discarded.
-  UsageRecorder(EventLoop& loop, Executor& executor, std::shared_ptr<usage::CounterStore> store, Party party,
+  UsageRecorder(EventLoop& loop, Executor& executor, RandomSource& random, std::shared_ptr<usage::CounterStore> store, Party party,
                 uint32_t pair_id);
   // Blocks for a last write.
   ~UsageRecorder();
@@ -30,6 +33,18 @@ class UsageRecorder {
   // The page includes everything that was recorded before the call.
   void read_page(const wire::UsageQuery& query, uint64_t view_digest, Callback<void(Result<wire::UsagePage>)> on_done);
 
+  // Everything that was recorded before the call is durable once get_write_count() has reached the result.
+  uint64_t request_write();
+  uint64_t get_write_count() const { return write_count_; }
+
+  bool has_store() const { return store_ != nullptr; }
+  // For another server. After a failure the page is empty, and the cursor unchanged.
+  void read_changes(const wire::UsageCursor& cursor, Callback<void(wire::UsageChanges)> on_done);
+  // Up to which the changes of the server `source_name` are durable here.
+  const wire::UsageCursor& get_cursor(const std::string& source_name) { return cursors_[source_name]; }
+  // Requires has_store(). Calls `request_next_page` when that page is due.
+  void merge_changes(const std::string& source_name, const wire::UsageChanges& changes, Task request_next_page);
+
  private:
   void add_counter(const wire::UsageCounter& counter);
   std::vector<wire::UsageCounter> list_unwritten_counters() const;
@@ -39,10 +54,15 @@ class UsageRecorder {
   EventLoop& loop_;
   Executor& executor_;
   const std::shared_ptr<usage::CounterStore> store_;
+  const uint64_t process_id_;
+  std::map<std::string, wire::UsageCursor> cursors_;  // By server name.
   usage::LocalCounters attempt_counters_;
   usage::ModelOwners model_owners_;
   std::map<std::string, usage::CounterSet> queued_counters_;  // By hospital.
   std::vector<wire::UsageCounter> submitted_counters_;        // Of the running write.
+  uint64_t write_count_ = 0;  // Of the successful ones.
+  uint64_t requested_write_count_ = 0;
+  bool is_writing_ = false;
   bool is_write_scheduled_ = false;
   bool has_write_failed_ = false;
   Lifetime lifetime_;

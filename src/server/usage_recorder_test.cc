@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/testing/seeded_random.h"
 #include "base/testing/simulated_event_loop.h"
 
 namespace twinfer::server {
@@ -11,7 +12,8 @@ TEST(UsageRecorderTest, ACountIsDurableAfterATenthOfASecond) {
   twinfer::testing::SimulatedEventLoop loop;
   twinfer::testing::SimulatedExecutor executor(loop);
   const std::shared_ptr<usage::CounterStore> store = *usage::CounterStore::create_temporary();
-  UsageRecorder recorder(loop, executor, store, Party::kLeader, 0);
+  twinfer::testing::SeededRandom random(1);
+  UsageRecorder recorder(loop, executor, random, store, Party::kLeader, 0);
   recorder.count_attempt("hospital", "model", {}, {});
   loop.run_for(std::chrono::milliseconds(110));
   uint64_t attempt_count = 0;

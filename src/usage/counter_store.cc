@@ -1,5 +1,7 @@
 #include "usage/counter_store.h"
 
+#include <set>
+
 #include "storage/sqlite_format.h"
 
 namespace twinfer::usage {
@@ -30,9 +32,11 @@ constexpr const char* kVersion3Additions = R"(
 // A server takes no counter of an earlier day, with two days to spare for a correction of its clock.
 constexpr uint32_t kOpenDayCount = kRetainedDayCount + 2;
 
+// A new disk does not know the owners of earlier days, so an equal copy (?10) may add the vendor.
 constexpr const char* kInsertOrUpdate = R"(
   INSERT INTO counters VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)
-  ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = ?8, version = ?9 WHERE count < ?6)";
+  ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = ?8, version = ?9
+  WHERE count < ?6 OR (?10 AND count = ?6 AND vendor = '' AND ?8 != '') RETURNING row_index)";
 constexpr const char* kCountCopies =
     "SELECT count(*) FROM counters WHERE (day, hospital, source, model, id) = (?1, ?2, ?3, ?4, ?5)";
 
@@ -156,34 +160,108 @@ Status CounterStore::record_owner(const std::string& model_name, const std::stri
       {model_name, vendor_name, current_day});
 }
 
+Status CounterStore::write_counter(const wire::UsageCounter& counter, bool is_copy, std::vector<uint64_t>& changed_rows) {
+  const auto source = static_cast<uint64_t>(counter.source());
+  TWINFER_ASSIGN_OR_RETURN(const AttemptId id, AttemptId::parse_bytes(counter.id()));
+  TWINFER_ASSIGN_OR_RETURN(
+      const uint64_t counter_count,
+      database_->query_integer("SELECT count FROM counter_counts WHERE (day, hospital, source) = (?1, ?2, ?3)",
+                               {counter.day(), counter.hospital_name(), source}));
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t copy_count,
+                           database_->query_integer(kCountCopies, {counter.day(), counter.hospital_name(), source,
+                                                                   counter.model_name(), Bytes(id.bytes)}));
+  if (copy_count == 0 && source == wire::UsageCounter::SOURCE_CLIENT && counter_count >= max_daily_counter_count_) {
+    return {};
+  }
+  return database_->run_statement(
+      kInsertOrUpdate,
+      {counter.day(), counter.hospital_name(), source, counter.model_name(), Bytes(id.bytes), counter.count(),
+       compute_checksum(counter), counter.vendor_name(),
+       Bytes(reinterpret_cast<const uint8_t*>(counter.version_id().data()), counter.version_id().size()),
+       uint64_t{is_copy}},
+      [&](const storage::SqliteDatabase::Row& row) {
+        changed_rows.push_back(row.get_integer(0));
+        return Status();
+      });
+}
+
+Status CounterStore::change_counters(const std::function<Status(std::vector<uint64_t>&)>& write) {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> changed_rows;
+  TWINFER_RETURN_IF_ERROR(database_->run_transaction([&] { return write(changed_rows); }));
+  change_count_ += changed_rows.size();
+  change_log_.insert(change_log_.end(), changed_rows.begin(), changed_rows.end());
+  while (change_log_.size() > kMaxLoggedChangeCount) {
+    change_log_.pop_front();
+  }
+  return {};
+}
+
 Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& counters, const ModelOwners& owners,
                                     uint32_t current_day) {
-  const std::lock_guard lock(mutex_);
-  return database_->run_transaction([&]() -> Status {
+  return change_counters([&](std::vector<uint64_t>& changed_rows) -> Status {
     for (const auto& [model_name, vendor_name] : owners) {
       TWINFER_RETURN_IF_ERROR(record_owner(model_name, vendor_name, current_day));
     }
     for (wire::UsageCounter counter : counters) {
       TWINFER_ASSIGN_OR_RETURN(*counter.mutable_vendor_name(), find_vendor_name(*database_, counter));
-      const auto source = static_cast<uint64_t>(counter.source());
-      TWINFER_ASSIGN_OR_RETURN(const AttemptId id, AttemptId::parse_bytes(counter.id()));
-      TWINFER_ASSIGN_OR_RETURN(
-          const uint64_t counter_count,
-          database_->query_integer("SELECT count FROM counter_counts WHERE (day, hospital, source) = (?1, ?2, ?3)",
-                                   {counter.day(), counter.hospital_name(), source}));
-      TWINFER_ASSIGN_OR_RETURN(const uint64_t copy_count,
-                               database_->query_integer(kCountCopies, {counter.day(), counter.hospital_name(), source,
-                                                                       counter.model_name(), Bytes(id.bytes)}));
-      if (copy_count > 0 || source != wire::UsageCounter::SOURCE_CLIENT || counter_count < max_daily_counter_count_) {
-        TWINFER_RETURN_IF_ERROR(database_->run_statement(
-            kInsertOrUpdate,
-            {counter.day(), counter.hospital_name(), source, counter.model_name(), Bytes(id.bytes), counter.count(),
-             compute_checksum(counter), counter.vendor_name(),
-             Bytes(reinterpret_cast<const uint8_t*>(counter.version_id().data()), counter.version_id().size())}));
-      }
+      TWINFER_RETURN_IF_ERROR(write_counter(counter, /*is_copy=*/false, changed_rows));
     }
     return {};
   });
+}
+
+Status CounterStore::merge_copies(const std::vector<wire::UsageCounter>& counters) {
+  return change_counters([&](std::vector<uint64_t>& changed_rows) -> Status {
+    for (const wire::UsageCounter& counter : counters) {
+      TWINFER_RETURN_IF_ERROR(validate_counter(counter));
+      TWINFER_RETURN_IF_ERROR(write_counter(counter, /*is_copy=*/true, changed_rows));
+    }
+    return {};
+  });
+}
+
+Result<wire::UsageChanges> CounterStore::read_changes(wire::UsageCursor cursor, uint64_t process_id) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t first_change_index = change_count_ - change_log_.size();
+  if (cursor.process_id() != process_id || cursor.change_index() < first_change_index ||
+      cursor.change_index() > change_count_) {
+    cursor.set_process_id(process_id);
+    cursor.set_row_index(INT64_MAX);
+    cursor.set_change_index(change_count_);
+  }
+  wire::UsageChanges changes;
+  // read_page() reports a damaged row, which must not stop the copies of the others.
+  const auto add_counter = [&](const storage::SqliteDatabase::Row& row) {
+    if (Result<wire::UsageCounter> counter = read_intact_counter(row); counter.is_ok()) {
+      *changes.add_counters() = *std::move(counter);
+    }
+    return Status();
+  };
+  std::set<uint64_t> row_indexes;
+  while (cursor.change_index() < change_count_ && row_indexes.size() < kChangePageCounterCount) {
+    row_indexes.insert(change_log_[cursor.change_index() - first_change_index]);
+    cursor.set_change_index(cursor.change_index() + 1);
+  }
+  for (const uint64_t row_index : row_indexes) {
+    TWINFER_RETURN_IF_ERROR(
+        database_->run_statement("SELECT * FROM counters WHERE row_index = ?", {row_index}, add_counter));
+  }
+  // The rows below the cursor's are those from before its first change that no page has had.
+  if (const uint64_t end_index = cursor.row_index(); end_index > 0) {
+    size_t row_count = 0;
+    TWINFER_RETURN_IF_ERROR(database_->run_statement(
+        "SELECT * FROM counters WHERE row_index < ? ORDER BY row_index DESC LIMIT ?",
+        {end_index, kChangePageCounterCount}, [&](const storage::SqliteDatabase::Row& row) {
+          ++row_count;
+          cursor.set_row_index(row.get_integer(0));
+          return add_counter(row);
+        }));
+    cursor.set_row_index(row_count == kChangePageCounterCount ? cursor.row_index() : 0);
+  }
+  changes.set_has_more(cursor.row_index() > 0 || cursor.change_index() < change_count_);
+  *changes.mutable_next_cursor() = std::move(cursor);
+  return changes;
 }
 
 Result<wire::UsagePage> CounterStore::read_page(const wire::UsageQuery& query, uint64_t view_digest,

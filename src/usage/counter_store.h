@@ -2,6 +2,7 @@
 // docs/reference/formats.md.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -22,6 +23,9 @@ using ModelOwners = std::map<std::string, std::string>;
 class CounterStore {
  public:
   static constexpr size_t kPageCounterCount = 2000;
+  // A page of changes shares the control connection of a session.
+  static constexpr size_t kChangePageCounterCount = 64;
+  static constexpr size_t kMaxLoggedChangeCount = 100'000;
 
   // Creates the file if it is absent. Once a hospital's clients have `max_daily_counter_count` counters for one day,
   // the store takes no further ones.
@@ -41,6 +45,12 @@ class CounterStore {
   Result<wire::UsagePage> read_page(const wire::UsageQuery& query, uint64_t view_digest = 0,
                                     uint32_t current_day = get_current_day());
 
+  // For another server. Returns the intact counters that have changed since `cursor`. If that is from another
+  // `process_id` or too old, the pages have all counters again, the newest first.
+  Result<wire::UsageChanges> read_changes(wire::UsageCursor cursor, uint64_t process_id);
+  // As merge_counters(), but each copy keeps the `vendor_name` that its source has stored.
+  Status merge_copies(const std::vector<wire::UsageCounter>& counters);
+
   // For an archive. Merges the page's counters, and then stores its checkpoint.
   Status merge_page(const std::string& server_name, const wire::UsagePage& page);
   Result<wire::UsageCheckpoint> read_checkpoint(const std::string& server_name);
@@ -54,10 +64,16 @@ class CounterStore {
   Status upgrade_tables();
   Status add_missing_checksums();
   Status record_owner(const std::string& model_name, const std::string& vendor_name, uint32_t current_day);
+  // Within a transaction. Adds the row to `changed_rows` if it changes.
+  Status write_counter(const wire::UsageCounter& counter, bool is_copy, std::vector<uint64_t>& changed_rows);
+  // Runs `write` in a transaction, and logs the rows that it has changed.
+  Status change_counters(const std::function<Status(std::vector<uint64_t>& changed_rows)>& write);
 
   std::mutex mutex_;
   const std::unique_ptr<storage::SqliteDatabase> database_;
   const size_t max_daily_counter_count_;
+  std::deque<uint64_t> change_log_;  // The row indexes of the last changes.
+  uint64_t change_count_ = 0;        // Since the file was opened.
 };
 
 }  // namespace twinfer::usage

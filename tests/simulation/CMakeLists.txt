@@ -13,7 +13,7 @@ add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulate_objects)
 
 add_library(simulation_test_objects OBJECT contention_test.cc crash_test.cc generation_test.cc known_issues_test.cc
-            simulation_test.cc wrong_result_test.cc)
+            simulation_test.cc usage_test.cc wrong_result_test.cc)
 target_link_libraries(simulation_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
 add_executable(simulation_test)
 target_link_libraries(simulation_test PRIVATE simulation_test_objects)

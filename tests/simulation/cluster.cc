@@ -62,6 +62,7 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario)
     node.config.location = {.pair_index = index / 2, .party = static_cast<Party>(index % 2)};
     node.ledger = std::make_shared<SimulatedLedger>(environment.checker, node.get_name());
     node.model_disk = std::make_shared<model_store::testing::SimulatedModelDisk>();
+    node.usage_store = scenario.counts_usage ? *usage::CounterStore::create_temporary() : nullptr;
     WireChecker::ServerState& state = environment.checker.get_server(node.get_name());
     state.partner_name = endpoints[1 - index % 2].identity.name;
     state.ledger = &node.ledger->contents;
@@ -89,7 +90,8 @@ void Cluster::start_server(size_t index) {
                     .ledger = node.ledger,
                     .model_disk = node.model_disk,
                     .failed_check_directory = node.failed_checks,
-                    .generation_parameters = server::testing::get_test_generation_parameters()});
+                    .generation_parameters = server::testing::get_test_generation_parameters(),
+ .usage_store = node.usage_store});
 }
 
 void Cluster::kill_server(size_t index, DiskLoss disk_loss) {

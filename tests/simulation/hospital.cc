@@ -14,13 +14,13 @@ Bytes view_words(std::span<const uint32_t> words) {
 }  // namespace
 
 Hospital::Hospital(Environment& environment, const std::string& name, const Vendor& vendor,
-                   const std::vector<config::PairEntry>& pairs)
+                   const std::vector<config::PairEntry>& pairs, bool counts_usage)
     : environment_(environment),
       name_(name),
       vendor_(vendor),
       process_(environment, {identity::Role::kHospital, name, name}),
       client_(*client::Client::create(process_.loop, process_.network, process_.random, verifier_, pairs,
-                                      {.get_day = [] { return 0U; }})) {}
+                                      {.get_day = counts_usage ? usage::get_current_day : +[] { return 0U; }})) {}
 
 void Hospital::submit_scan(Duration deadline, std::optional<admission::Priority> priority) {
   submit_model_scan(vendor_.get_latest_version().get_description().manifest.name, deadline, priority);

@@ -22,7 +22,7 @@ struct RequestRecord {
 class Hospital {
  public:
   Hospital(Environment& environment, const std::string& name, const Vendor& vendor,
-           const std::vector<config::PairEntry>& pairs);
+           const std::vector<config::PairEntry>& pairs, bool counts_usage = false);
 
   // Submits a scan for the active version. Every fourth scan is the same, so that a reused mask repeats on the wire.
   // Without a `priority`, it draws one.

@@ -82,6 +82,7 @@ struct Scenario {
   // The identity, the location and the cluster are filled in for each server.
   config::ServerConfig server;
   double dealer_supply_bundles_per_s = 0;
+  bool counts_usage = false;  // The counters have the real date, so the transcript is then not reproducible.
 
   transport::testing::LinkConditions peer_link = {.delay = std::chrono::milliseconds(15)};
   transport::testing::LinkConditions other_links;

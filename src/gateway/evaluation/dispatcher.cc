@@ -67,6 +67,11 @@ Dispatcher::Dispatcher(EventLoop& loop, Executor& disk_executor, RandomSource& r
       spool_(std::move(spool)),
       on_assignment_(std::move(on_assignment)),
       list_watched_ids_(std::move(list_watched_ids)) {
+  // As promptly as a request's, so that the time of a count does not identify a canary.
+  client_.get_fleet_reporter().defer_counts(lifetime_.bind_callback([this](const wire::StoredUsageCounter& usage) {
+    unsaved_canary_usage_.push_back(usage);
+    request_exchange();
+  }));
   poll_spool();
 }
 
@@ -115,6 +120,7 @@ void Dispatcher::request_exchange() {
   const auto first_lease = std::make_move_iterator(unsaved_leases_.begin());
   WorkReport report = {
       .ended_leases = {first_lease, first_lease + outcome_count},
+      .canary_usage = unsaved_canary_usage_,
       .is_draining = is_draining_,
       .defers_takeover = spool_->is_shared() && loop_.get_time() - kTakeoverDelay < spool_recovery_time_,
       .skipped_ids = recently_released_ids_};
@@ -147,7 +153,8 @@ void Dispatcher::request_exchange() {
           return;
         }
         spool_recovery_time_ = std::min(spool_recovery_time_, loop_.get_time());
-        unsaved_leases_.erase(unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count);
+        unsaved_canary_usage_.erase(unsaved_canary_usage_.begin(), unsaved_canary_usage_.begin() + std::ssize(shared_report->canary_usage));
+    unsaved_leases_.erase(unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count);
         std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
         handle_assignment(*assignment);
       }));
@@ -218,7 +225,7 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, clie
   if (response.result.is_ok()) {
     failures_.erase(queue.version_id);
     slots_.set_failing(queue.version_id, false);
-    end_lease(queue, {lease, std::move(response.result->logits_fixed_point), std::move(history)});
+    end_lease(queue, {lease, std::move(response.result->logits_fixed_point), std::move(history), std::move(response.usage)});
     return;
   }
   const Error& error = response.result.get_error();

@@ -71,6 +71,7 @@ class Dispatcher {
   SlotTable slots_;
   std::map<std::string, VersionFailure> failures_;  // By version id, since that version's last result.
   std::vector<EndedLease> unsaved_leases_;
+  std::vector<wire::StoredUsageCounter> unsaved_canary_usage_;
   std::map<RequestId, RunningRequest> running_requests_;
   std::set<std::string> recently_released_ids_;
   // Since a pair was last ready. Counted in polls, since after a pause of this process the pairs' messages are unread.

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "admission/parameters.h"
+#include "gateway/spool/usage_counts.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -29,11 +30,14 @@ void end_leases(Transaction& transaction, const WorkReport& report, WorkAssignme
   }
   for (RequestRow& row : lock_rows(transaction, ids)) {
     for (auto [position, end] = leases.equal_range(row.id); position != end; ++position) {
-      const auto& [lease, outcome, history] = *position->second;
+      const auto& [lease, outcome, history, usage] = *position->second;
       if (!row.pending || !transaction.is_lease_valid(lease, row.pending->lease_token, row.pending->due_us)) {
         continue;
       }
       append_history(row, history);
+      if (usage) {
+        count_request_usage(transaction, *usage);
+      }
       if (outcome) {
         store_outcome(transaction, row, *outcome, assignment);
       } else {
@@ -221,6 +225,9 @@ void poll_requests(Transaction& transaction, const WorkReport& report, WorkAssig
 WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report, uint64_t acceptor_token) {
   WorkAssignment assignment;
   end_leases(transaction, report, assignment);
+  for (const wire::StoredUsageCounter& usage : report.canary_usage) {
+    count_canary_usage(transaction, usage);
+  }
   fail_expired_requests(transaction, report, assignment);
   poll_requests(transaction, report, assignment);
   const std::vector<Queue> queues = list_queues(transaction);

@@ -1,6 +1,7 @@
 // The dispatcher's one transaction: it stores outcomes, returns and claims leases, and learns what has ended.
 #pragma once
 
+#include "fleet.pb.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/slot_table.h"
 
@@ -10,10 +11,12 @@ struct EndedLease {
   Lease lease;                            // The other fields are discarded unless it is valid.
   std::optional<Result<Logits>> outcome;  // Absent: the request returns to its queue.
   wire::EvaluationHistory history;
+  std::optional<wire::StoredUsageCounter> usage;  // Of a result.
 };
 
 struct WorkReport {
   std::vector<EndedLease> ended_leases;
+  std::vector<wire::StoredUsageCounter> canary_usage;
   // Absent: claims nothing.
   std::optional<SlotTable> slots;
   // Claims only the urgent and live requests that this gateway has accepted and that no gateway has claimed before.

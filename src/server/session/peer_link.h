@@ -30,6 +30,8 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   void handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection);
   bool has_all_connections() const;
   bool needs_several_dial_rounds() const;
+  // Requires open connections.
+  int get_protocol_version() const { return control_connection_->get_transport().get_protocol_version(); }
 
   void send_control_message(const wire::PeerMessage& message);
   bool can_send_frame(pipeline::TrafficClass traffic_class) const override;

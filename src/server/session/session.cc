@@ -25,7 +25,7 @@ Error explain_catch_up_failure(const ServerContext& server, const Error& error) 
 
 }  // namespace
 
-Session::Session(ServerContext& server, Handshake handshake, Callback<void(const Error&)> on_ended)
+Session::Session(ServerContext& server, UsageRecorder& usage, Handshake handshake, Callback<void(const Error&)> on_ended)
     : server_(server),
       on_ended_(std::move(on_ended)),
       id_(handshake.session_id),
@@ -42,6 +42,7 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       catch_up_(server.ledger_writer, link_,
                 [this](const Error& error) { end_session(explain_catch_up_failure(server_, error)); }),
       lifecycle_catch_up_(server.model_store, link_, [this](const Error& error) { end_session(error); }),
+      usage_copier_(usage, link_, server.get_partner_endpoint().identity.name),
       record_log_(server, id_, link_, [this](const Error& error) { end_session(error); }),
       batch_runner_(engine_, weight_verifier_, server.config.location.party, output_mask_key_) {
   SessionContext context{server,
@@ -122,6 +123,9 @@ Status Session::handle_control_message(const wire::PeerMessage& message) {
   if (message.has_lifecycle_record()) {
     lifecycle_catch_up_.handle_record(message.lifecycle_record());
     return {};
+  }
+  if (message.has_usage_cursor() || message.has_usage_changes()) {
+    return usage_copier_.handle_message(message);
   }
   if (message.has_session_error()) {
     return add_context(decode_error(message.session_error()), "the partner ended the session");

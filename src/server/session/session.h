@@ -6,6 +6,7 @@
 
 #include "server/session/ledger_catch_up.h"
 #include "server/session/lifecycle_catch_up.h"
+#include "server/session/partner_usage_copier.h"
 #include "server/session/seed_recorder.h"
 #include "server/session/session_role.h"
 
@@ -14,7 +15,7 @@ namespace twinfer::server {
 class Session {
  public:
   // `on_ended` is posted once, and should destroy the session.
-  Session(ServerContext& server, Handshake handshake, Callback<void(const Error&)> on_ended);
+  Session(ServerContext& server, UsageRecorder& usage, Handshake handshake, Callback<void(const Error&)> on_ended);
 
   void handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection);
   bool is_live() const { return !end_reason_ && !is_partner_silent(); }
@@ -71,6 +72,7 @@ class Session {
   std::unique_ptr<supply::BundleSource> source_;
   LedgerCatchUp catch_up_;
   LifecycleCatchUp lifecycle_catch_up_;
+  PartnerUsageCopier usage_copier_;
   RecordLog record_log_;
   BatchRunner batch_runner_;
   std::unique_ptr<SessionRole> role_;
