@@ -34,6 +34,8 @@ class ServerService final : public node::NodeService {
     TWINFER_ASSIGN_OR_RETURN(auto model_disk, model_store::open_model_directory(config.data_directory / "models"));
     TWINFER_ASSIGN_OR_RETURN(auto failed_checks,
                              model_store::open_model_directory(config.data_directory / "failed_checks"));
+    TWINFER_ASSIGN_OR_RETURN(auto failed_check_copies,
+                             model_store::open_model_directory(config.data_directory / "failed_check_copies"));
     TWINFER_ASSIGN_OR_RETURN(auto usage_store,
                              usage::CounterStore::open_file(config.data_directory / "usage.sqlite",
                                                             server::UsageRecorder::kMaxDailyCounterCount));
@@ -50,6 +52,7 @@ class ServerService final : public node::NodeService {
                                                                    .ledger = std::move(ledger),
                                                                    .model_disk = std::move(model_disk),
                                                                    .failed_check_directory = std::move(failed_checks),
+.failed_check_copy_directory = std::move(failed_check_copies),
                                                                    .usage_store = std::move(usage_store),
                                                                    .plans_in_parallel = true}));
     return {};

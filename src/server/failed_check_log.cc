@@ -7,11 +7,8 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 
-// The file is empty, so that a disk without a free data block can record it.
 Status write_failure(model_store::ModelDisk& directory, SessionId session_id) {
-  const std::string name = session_id.to_hex();
-  TWINFER_RETURN_IF_ERROR(directory.write_at(name + ".partial", 0, {}));
-  return directory.commit_file(name + ".partial", name);
+  return create_empty_file(directory, session_id.to_hex(), session_id.to_hex() + ".partial");
 }
 
 Result<size_t> write_and_count_files(model_store::ModelDisk& directory, const std::vector<SessionId>& sessions) {
@@ -23,6 +20,11 @@ Result<size_t> write_and_count_files(model_store::ModelDisk& directory, const st
 }
 
 }  // namespace
+
+Status create_empty_file(model_store::ModelDisk& directory, const std::string& name, const std::string& partial_name) {
+  TWINFER_RETURN_IF_ERROR(directory.write_at(partial_name, 0, {}));
+  return directory.commit_file(partial_name, name);
+}
 
 FailedCheckLog::FailedCheckLog(EventLoop& loop, Executor& executor, std::shared_ptr<model_store::ModelDisk> directory,
                                size_t file_count)
@@ -40,6 +42,14 @@ void FailedCheckLog::record_failure(SessionId session_id) {
     unwritten_failures_.push_back(session_id);
   }
   synchronize_directory();
+  on_failure_(session_id);
+}
+
+void FailedCheckLog::count_restored_failures(size_t file_count) {
+  if (file_count > get_failure_count()) {
+    file_count_ = file_count;
+    synchronize_directory();
+  }
 }
 
 // Repeats while there is a failure, to retry its write and to notice the deletion of its file.
@@ -70,6 +80,9 @@ Status FailedCheckLog::check_partner() const {
                       "the partner failed {} OT checks, and is refused until the operator empties the directory "
                       "failed_checks in data_directory",
                       file_count_);
+  }
+  if (is_replicating_) {
+    return make_error(ErrorCode::kUnavailable, "the server is exchanging failed OT checks with its operator's servers");
   }
   return {};
 }

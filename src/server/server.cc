@@ -70,6 +70,8 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),
+      failed_check_replicator_(resources.loop, resources.ledger_executor, resources.network, config_, failed_checks_,
+                               resources.failed_check_copy_directory),
       dealer_client_(resources.loop, resources.network, resources.random, config_.location,
                      config_.node.cluster.dealers),
       context_{.config = config_,
@@ -191,6 +193,14 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
 }
 
 void Server::answer_server(const wire::VendorRequest& request, Callback<void(wire::VendorResponse)> on_done) {
+  if (request.has_failed_checks()) {
+    failed_check_replicator_.exchange_checks(request.failed_checks(), [on_done = std::move(on_done)](wire::FailedChecks checks) mutable {
+      wire::VendorResponse response;
+      *response.mutable_failed_checks() = std::move(checks);
+      on_done(std::move(response));
+    });
+    return;
+  }
   usage_recorder_.read_changes(request.usage_cursor(), [on_done = std::move(on_done)](wire::UsageChanges changes) mutable {
     wire::VendorResponse response;
     *response.mutable_usage_changes() = std::move(changes);

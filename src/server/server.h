@@ -8,6 +8,7 @@
 #include "model_store/service.h"
 #include "node_status.pb.h"
 #include "server/client_service.h"
+#include "server/failed_check_replicator.h"
 #include "server/monitor_service.h"
 #include "server/session/connector.h"
 #include "server/session/session.h"
@@ -30,6 +31,7 @@ struct ServerResources {
   std::shared_ptr<ledger::Ledger> ledger;
   std::shared_ptr<model_store::ModelDisk> model_disk;
   std::shared_ptr<model_store::ModelDisk> failed_check_directory;
+  std::shared_ptr<model_store::ModelDisk> failed_check_copy_directory;
   supply::GenerationParameters generation_parameters;
   std::shared_ptr<usage::CounterStore> usage_store;  // Used on `usage_executor`. Null keeps no counts.
   bool plans_in_parallel = false;                    // See ModelStoreLimits. Simulations use no threads.
@@ -86,6 +88,7 @@ class Server {
   model_store::ModelReplicator model_replicator_;
   ledger::LedgerWriter ledger_writer_;
   FailedCheckLog failed_checks_;
+  FailedCheckReplicator failed_check_replicator_;
   dealer::DealerClient dealer_client_;
   ServerContext context_;
   UsageRecorder usage_recorder_;

@@ -90,6 +90,7 @@ void Cluster::start_server(size_t index) {
                     .ledger = node.ledger,
                     .model_disk = node.model_disk,
                     .failed_check_directory = node.failed_checks,
+.failed_check_copy_directory = node.failed_check_copies,
                     .generation_parameters = server::testing::get_test_generation_parameters(),
  .usage_store = node.usage_store});
 }
@@ -108,10 +109,13 @@ void Cluster::kill_server(size_t index, DiskLoss disk_loss) {
   } else if (disk_loss == DiskLoss::kEmptyDisk) {
     record_count = 0;
     node.model_disk->durable_files.clear();
+    node.failed_checks->durable_files.clear();
+    node.failed_check_copies->durable_files.clear();
   }
   node.ledger->roll_back(record_count);
   node.model_disk->lose_power();
   node.failed_checks->lose_power();
+  node.failed_check_copies->lose_power();
 }
 
 void Cluster::start_dealer(size_t index) {

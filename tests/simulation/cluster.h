@@ -59,6 +59,8 @@ struct ServerNode {
   std::shared_ptr<model_store::testing::SimulatedModelDisk> model_disk;
   std::shared_ptr<model_store::testing::SimulatedModelDisk> failed_checks =
       std::make_shared<model_store::testing::SimulatedModelDisk>();
+  std::shared_ptr<model_store::testing::SimulatedModelDisk> failed_check_copies =
+      std::make_shared<model_store::testing::SimulatedModelDisk>();
   std::shared_ptr<usage::CounterStore> usage_store;  // Null without Scenario::counts_usage.
   std::map<std::string, std::string> model_backup;  // The files of an old disk.
   std::unique_ptr<ServerProcess> process;

@@ -94,6 +94,57 @@ TEST_F(GenerationTest, NoSessionStartsWhileAFailedCheckIsNotDurable) {
   EXPECT_EQ(count_failed_checks(1), 1);
 }
 
+TEST_F(GenerationTest, FailedChecksAndTheirClearingSurviveEmptyAndOldDisks) {
+  scenario_.pair_count = 2;
+  for (const size_t honest_index : {0, 1}) {
+    start_simulation();
+    const auto restart_server = [this](size_t index, DiskLoss disk_loss) {
+      simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = index, .disk_loss = disk_loss});
+      simulation_->run_for(10s);
+    };
+    start_deviating(honest_index ^ 1, JobKind::kOtBootstrap);
+    reset_session();
+    simulation_->run_for(20s);
+    ASSERT_EQ(count_failed_checks(honest_index), 3);
+    restart_server(honest_index + 2, DiskLoss::kEmptyDisk);
+    restart_server(honest_index, DiskLoss::kEmptyDisk);
+    EXPECT_FALSE(get_load(honest_index).is_ready());
+    EXPECT_EQ(count_failed_checks(honest_index), 3);
+    simulation_->get_environment().edit_payload = nullptr;
+    restart_server(honest_index, DiskLoss::kEmptyDisk);
+    EXPECT_THAT(get_load(honest_index).unready_reason(), HasSubstr("the partner failed 3 OT checks"));
+
+    ServerNode& node = get_node(honest_index);
+    const auto old_copies = node.failed_check_copies->durable_files;
+    node.failed_checks->files.clear();
+    simulation_->run_for(10s);
+    EXPECT_TRUE(get_load(honest_index).is_ready());
+    // The power loss also undoes the deletion.
+    node.failed_check_copies->durable_files = old_copies;
+    restart_server(honest_index, DiskLoss::kUnsyncedWrites);
+    EXPECT_TRUE(get_load(honest_index).is_ready());
+    restart_server(honest_index, DiskLoss::kEmptyDisk);
+    EXPECT_TRUE(get_load(honest_index).is_ready());
+    EXPECT_EQ(count_failed_checks(honest_index), 0);
+  }
+}
+
+TEST_F(GenerationTest, AnotherServerKeepsTheFailedCheckOfACrashWithAFailingDisk) {
+  scenario_.pair_count = 2;
+  start_simulation();
+  ServerNode& node = get_node(1);
+  node.failed_checks->is_failing = node.failed_check_copies->is_failing = true;
+  start_deviating(0, JobKind::kPads);
+  reset_session();
+  simulation_->run_for(3s);
+  simulation_->get_environment().edit_payload = nullptr;
+  simulation_->get_cluster().kill_server(1, DiskLoss::kUnsyncedWrites);
+  node.failed_checks->is_failing = node.failed_check_copies->is_failing = false;
+  simulation_->get_cluster().start_server(1);
+  simulation_->run_for(3s);
+  EXPECT_EQ(count_failed_checks(1), 1);
+}
+
 TEST_F(GenerationTest, ThreeTimesTheSupplyIsDelayedOrRefusedInFlatMemory) {
   scenario_.worker_thread_count = 1;
   scenario_.max_task_duration = 4ms;

@@ -7,6 +7,7 @@ namespace {
 using namespace std::chrono_literals;
 using KnownIssueTest = SimulationTest;
 
+// Without another reachable server of the operator.
 TEST(FailedCheckTest, DISABLED_FailedCheckSurvivesACrashWithAFailingDisk) {
   twinfer::testing::SimulatedEventLoop loop;
   twinfer::testing::SimulatedExecutor executor(loop);

@@ -67,6 +67,7 @@ void PairHarness::start_server(Party party) {
                                                 .ledger = ledgers_[index],
                                                 .model_disk = model_disks_[index],
                                                 .failed_check_directory = failed_check_directories_[index],
+.failed_check_copy_directory = std::make_shared<model_store::testing::SimulatedModelDisk>(),
                                                 .generation_parameters = get_test_generation_parameters()});
   fill_catalog(party);
 }
