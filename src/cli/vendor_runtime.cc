@@ -101,7 +101,7 @@ Result<client::ServerReport> VendorRuntime::renew_records(const client::ModelLis
 }
 
 model::PublicationTarget VendorRuntime::describe_target(const client::ModelListing& listing) const {
-  model::PublicationTarget target{.requires_validation = !config::is_local_cluster(cluster_)};
+  model::PublicationTarget target{.requires_validation = !config::is_local_cluster(cluster_), .endorsed_keys = listing.endorsed_keys};
   for (const config::PairEntry& pair : cluster_.pairs) {
     for (const size_t party_index : {0, 1}) {
       target.operator_keys[party_index].push_back(

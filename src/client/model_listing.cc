@@ -100,6 +100,8 @@ ModelListing merge_inventories(const std::vector<ServerInventory>& inventories, 
   merge_records(inventories, organisation, verifier, listing);
   std::set<std::pair<size_t, ModelVersionId>> pair_versions;
   for (size_t index = 0; index < inventories.size(); ++index) {
+    const auto& keys = inventories[index].inventory.authority_keys();
+    listing.endorsed_keys[inventories[index].authority_key].insert(keys.begin(), keys.end());
     for (const wire::StoredVersion& version : inventories[index].inventory.versions()) {
       const auto version_id = ModelVersionId::parse_bytes(version.version_id());
       if (version_id.is_ok() && model::validate_model_name(version.model_name()).is_ok()) {

@@ -46,6 +46,8 @@ struct ModelListing {
   bool has_majority = false;  // Otherwise it may lack a confirmed record.
   std::map<ModelVersionId, VersionStatus> versions;
   model::RecordSet records;
+  // By the CA key that has authenticated a server: the keys that the server lists for its operator.
+  std::map<std::string, std::set<std::string>> endorsed_keys;
   // By model name: the sequence that a new record must exceed.
   std::map<std::string, uint64_t> max_sequences;
 };
@@ -54,6 +56,7 @@ struct ServerInventory {
   uint32_t pair_id = 0;
   size_t party_index = 0;
   wire::ModelInventory inventory;
+  std::string authority_key;  // In a listing: of the CA that has authenticated the server.
   TimePoint inventory_time;  // In a listing: halfway between the request and the response.
 };
 

@@ -133,6 +133,7 @@ void Publisher::request_inventory(Server& server, int request_count) {
   const TimePoint request_time = loop_.get_time();
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
     server.inventory = response.inventory();
+    server.authority_key = server.link->get_peer_authority_key();
     server.inventory_time = request_time + (loop_.get_time() - request_time) / 2;
     // The server measured the ages at some time during the request. If that decides which command started first,
     // the request is repeated, since it may have stalled in one direction.

@@ -109,13 +109,19 @@ bool belongs_to_target(const Sharing& sharing, const PublicationTarget& target) 
   if (sharing.keys[0].empty()) {
     return is_stored;
   }
-  // A CA certificate is public, so a common key beside a different one does not prove that the operator is the same.
   if (!is_stored && list_party_keys(target) != sharing.keys) {
     return false;
   }
   return std::ranges::all_of(std::array{0, 1}, [&](size_t party_index) {
+    // A CA certificate is public, so a common key beside a different one does not prove that the operator is the same.
+    AuthorityKeys trusted_keys = sharing.keys[party_index];
+    for (const auto& [server_key, endorsed_keys] : target.endorsed_keys) {
+      if (sharing.keys[party_index].contains(server_key)) {
+        trusted_keys.insert(endorsed_keys.begin(), endorsed_keys.end());
+      }
+    }
     return std::ranges::all_of(target.operator_keys[party_index], [&](const AuthorityKeys& keys) {
-      return has_common_key(keys, sharing.keys[party_index]) &&
+      return has_common_key(keys, sharing.keys[party_index]) && std::ranges::includes(trusted_keys, keys) &&
              !has_common_key(keys, sharing.all_keys[1 - party_index]);
     });
   });

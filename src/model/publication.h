@@ -6,6 +6,7 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -28,12 +29,15 @@ struct PublicationTarget {
   // or if one is in `served_version_ids`: those that any server holds, and that are not retired.
   bool requires_validation = false;
   std::set<ModelVersionId> served_version_ids;
+  // By the CA key that has authenticated a server: the keys that the server's own cluster file lists for its operator.
+  std::map<std::string, AuthorityKeys> endorsed_keys;
 };
 
 std::filesystem::path get_publication_path(const std::filesystem::path& model_path);
 
 // The shares of `model`, the contents of `model_path`, for `target`. A recorded sharing is used again if each operator
-// has a key that the record lists for its party, and none that it has ever listed for the other. Otherwise, or if
+// has a key that the record lists for its party, none that it has ever listed for the other, and no further key that a
+// server with a recorded key does not endorse. Otherwise, or if
 // `needs_new_version` is set, a new one is drawn. The record is durable before the shares are returned.
 Result<std::array<ModelShare, 2>> prepare_publication(const std::filesystem::path& model_path,
                                                       const CompiledModel& model, const PublicationTarget& target,

@@ -45,7 +45,10 @@ TEST_F(PublicationTest, ASharingFollowsAnOverlappingReplacementOfACa) {
   const ModelVersionId version_id = publish_to({"a"}, {"b"});
   publish_to({"c"}, {"d"});
   EXPECT_EQ(publish_to({"a"}, {"b"}), version_id);
-  EXPECT_EQ(publish_to({"a", "new"}, {"b"}, {version_id}), version_id);
+  EXPECT_EQ(publish_to_target({.operator_keys = {std::vector<AuthorityKeys>{{"a", "new"}}, {{"b"}}},
+                               .stored_version_ids = {version_id},
+                               .endorsed_keys = {{"a", {"a", "new"}}}}),
+            version_id);
   EXPECT_EQ(publish_to({"new"}, {"b"}, {version_id}), version_id);
   // The removed key gets neither share again.
   EXPECT_NE(publish_to({"a"}, {"b"}), version_id);
@@ -75,6 +78,14 @@ TEST_F(PublicationTest, AClusterThatOnlyListsTheOperatorsCasGetsAnotherSharing) 
   EXPECT_NE(publish_to({"a", "c"}, {"b"}), version_id);
   EXPECT_NE(publish_to({"a", "d"}, {"b", "e"}), version_id);
   EXPECT_EQ(publish_to({"a"}, {"b"}), version_id);
+}
+
+TEST_F(PublicationTest, ServersThatClaimTheVersionUnderAnotherCaGetAnotherSharing) {
+  const ModelVersionId version_id = publish_to({"a"}, {"b"});
+  EXPECT_NE(publish_to_target({.operator_keys = {std::vector<AuthorityKeys>{{"a", "c"}}, {{"b"}}},
+                               .stored_version_ids = {version_id},
+                               .endorsed_keys = {{"a", {"a"}}, {"b", {"b", "c"}}, {"c", {"a", "c"}}}}),
+            version_id);
 }
 
 TEST_F(PublicationTest, ANewVersionReplacesTheOperatorsSharing) {

@@ -113,7 +113,13 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
   placement_.set_session_memory(context_.get_session_memory_bytes());
   catalog_.add_change_listener([this] { placement_.update_assignment(); });
-  model_store_.set_inventory_extension(std::bind_front(&ModelPlacement::extend_inventory, &placement_));
+  model_store_.set_inventory_extension([this](wire::ModelInventory& inventory, bool is_for_vendor) {
+    placement_.extend_inventory(inventory, is_for_vendor);
+    if (is_for_vendor) {
+      const auto keys = config_.node.cluster.trust_store.list_authority_keys(config_.node.identity.organisation);
+      inventory.mutable_authority_keys()->Add(keys.begin(), keys.end());
+    }
+  });
   model_replicator_.set_inventory_listener(std::bind_front(&ModelPlacement::merge_gossip, &placement_));
   model_service_.set_preparation_planner([this](ModelVersionId version_id) {
     return serves_model_of(version_id) ? std::optional(get_timeout_extension(
