@@ -28,12 +28,14 @@ struct PublishOptions : VendorOptions {
   std::filesystem::path model_path;
   bool activates = false;
   bool needs_new_version = false;
+  bool keeps_other_versions = false;
 };
 
 struct ChangeOptions : VendorOptions {
   model::RecordKind kind = model::RecordKind::kActivation;
   std::string version;
   bool is_forced = false;
+  bool keeps_other_versions = false;
 };
 
 struct RestrictionOptions : VendorOptions {
@@ -75,6 +77,35 @@ void warn_of_other_labels(const client::ModelListing& listing, const std::string
                  name, version_id.to_hex());
     }
   }
+}
+
+// While a name's activation is revoked, the servers hold all of its versions, and the next activation releases them.
+// A share has no signature, so only the vendor knows whether a thief has published one.
+Status check_held_versions(const client::ModelListing& listing, const std::string& name, ModelVersionId activated_id) {
+  const auto activation =
+      listing.records.get_records().find(model::get_record_key({model::RecordKind::kActivation, name}));
+  if (activation == listing.records.get_records().end() || !activation->second.signer.is_revoked) {
+    return {};
+  }
+  std::vector<std::string> held_ids;
+  for (const auto& [version_id, status] : listing.versions) {
+    if (status.model_name == name && version_id != activated_id && std::ranges::max(status.server_counts) > 0) {
+      held_ids.push_back(version_id.to_hex());
+    }
+  }
+  if (held_ids.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the activation of model {} is revoked, and a new one lets these versions score scans again: {}; "
+                    "delete each that is not your own with `twinfer model retire VERSION --force`, and pass "
+                    "--keep-other-versions if any remains",
+                    name, fmt::join(held_ids, ", "));
+}
+
+void add_keep_flag(CLI::App& command, bool& keeps_other_versions) {
+  command.add_flag("--keep-other-versions", keeps_other_versions,
+                   "After a revocation: all other stored versions of the name are your own, and may serve again");
 }
 
 // The lock on the model file serializes concurrent updates of its publication record.
@@ -127,6 +158,7 @@ Status run_publish(const PublishOptions& options) {
     client::Baseline baseline = std::move(listing.baseline);
     TWINFER_ASSIGN_OR_RETURN(listing, runtime->list_models());
     listing.baseline = std::move(baseline);  // The activation undoes no change that was made during the upload.
+    TWINFER_RETURN_IF_ERROR(options.keeps_other_versions ? Status() : check_held_versions(listing, model.manifest.name, version_id));
     TWINFER_ASSIGN_OR_RETURN(report, runtime->change_version(listing, {.version_id = version_id}));
   }
   const bool is_active = options.activates || listing.versions[version_id].is_active;
@@ -184,6 +216,9 @@ Status run_change(const ChangeOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
   TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
   const bool retires = options.kind == model::RecordKind::kRetirement;
+  if (!retires && !options.keeps_other_versions && listing.versions.contains(version_id)) {
+    TWINFER_RETURN_IF_ERROR(check_held_versions(listing, listing.versions.at(version_id).model_name, version_id));
+  }
   TWINFER_ASSIGN_OR_RETURN(
       const auto report,
       runtime->change_version(
@@ -245,6 +280,7 @@ void add_publish_command(CLI::App& parent) {
   command.add_flag("--activate", options->activates, "Make this version the one that hospitals get by name");
   command.add_flag("--new-version", options->needs_new_version,
                    "Draw new shares, even if this file was published before");
+  add_keep_flag(command, options->keeps_other_versions);
   command.footer(
       "The version is recorded in MODEL.twm.publication, which is as secret as the model. Publishing again resumes.\n\n"
       "Example:\n  twinfer model publish chest.twm --cluster cluster.toml --activate");
@@ -270,6 +306,7 @@ void add_change_command(CLI::App& parent, model::RecordKind kind, const std::str
                      "Delete the shares at once, so that accepted requests fail, even if the version is active");
   } else {
     command.add_flag("--force", options->is_forced, "Activate the version even if no pair gets bundles of it");
+    add_keep_flag(command, options->keeps_other_versions);
   }
   command.footer(
       fmt::format("Example:\n  twinfer model {} 3f9a6c1e0b7d4a52c8e1f09b6d273a45 --cluster cluster.toml", name));
