@@ -36,8 +36,8 @@ it cannot return under the other party. A record of format 1 names no keys. Draw
 the version at an upgrade, and binding it to the next cluster would repeat the fault. So it is bound only to a cluster
 in which both parties already hold the version, which one lying operator cannot fake.
 
-**Left.** A cluster file may list another organisation's public CA beside its own, and that looks like a replacement.
-The vendor must review the file, as for every other decision that follows from it.
+A cluster file may list another organisation's public CA beside its own, so a further key also
+[needs the endorsement](bugs/public-ca-takes-sharing.md) of a server with a recorded one.
 
 ## A name
 

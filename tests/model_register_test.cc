@@ -349,6 +349,21 @@ TEST_F(ModelRegisterTest, ADelayedAnswerDoesNotMakeAnEarlierCommandALaterOne) {
   EXPECT_TRUE(has_paused && resume_change().is_ok());
 }
 
+// Only the servers store a restriction.
+TEST_F(ModelRegisterTest, DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllServers) {
+  publish_versions();
+  std::vector<std::map<std::string, std::string>> backups;
+  for (const auto& disk : disks_) {
+    backups.push_back(disk->durable_files);
+  }
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  for (size_t index = 0; index < server_count_; ++index) {
+    disks_[index]->durable_files = backups[index];
+  }
+  cut_power();
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+}
+
 TEST_F(ModelRegisterTest, AStartingServerGetsARestrictionFromSourcesWithBusyStores) {
   publish_versions();
   processes_[0].reset();

@@ -149,7 +149,8 @@ def test_a_rollback_takes_effect_after_the_revocation_of_a_record_from_the_futur
         credentials = issue_certificate(cluster, "vendor", "renewed")
         revoke_certificate(cluster, "vendor", "vendor")
         vendor_file = stale_file if has_stale_file else cluster.file
-        output = run_twinfer("model", "activate", good_version, "--cluster", vendor_file, *credentials).stdout
+        flags = ["--keep-other-versions", "--cluster", vendor_file, *credentials]
+        output = run_twinfer("model", "activate", good_version, *flags).stdout
         assert "is active on 2 of 2 servers" in output
         assert infer_logits(cluster, scan) == logits[0]
         wait_until(lambda: infer_through_gateway(cluster, scan).get("logits_fixed_point") == logits[0])

@@ -133,6 +133,37 @@ def test_a_version_scores_no_scan_while_its_activation_is_revoked(start_cluster,
         assert gateway.wait_for_result(request_id).get("logits_fixed_point") == expected_logits
 
 
+def test_no_activation_releases_an_unreviewed_version_after_a_revocation(start_cluster, models):
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        own_version, stolen_version = (cluster.publish_model(model) for model in models)
+        credentials = issue_certificate(cluster, "vendor", "renewed")
+        revoke_certificate(cluster, "vendor", "vendor")
+        for name in SERVER_NAMES:
+            wait_until(lambda name=name: cluster.get_metric(name, "twinfer_unserved_model_count") == 1)
+        for arguments in (["activate", own_version], ["publish", models[0], "--activate"]):
+            result = run_model_command(cluster, *arguments, *credentials, check=False)
+            assert (result.returncode, stolen_version in result.stderr) == (1, True)
+        run_model_command(cluster, "retire", stolen_version, "--force", *credentials)
+        run_model_command(cluster, "activate", own_version, *credentials)
+
+
+@pytest.mark.parametrize("is_endorsed", [True, False])
+def test_a_sharing_goes_to_a_further_ca_only_if_its_operator_lists_that_ca(start_cluster, models, tmp_path, is_endorsed):
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        version = cluster.publish_model(models[0])
+        files = ["--certificate", tmp_path / "ca.crt", "--private-key", tmp_path / "ca.key"]
+        cluster.run_twinfer("certificate", "create-authority", "--organisation", "operator0", *files)
+        authority = (cluster.directory / "credentials/operator0-ca.crt").read_text().strip()
+        vendor_file = cluster.directory / "vendor.toml"
+        vendor_file.write_text(cluster.file.read_text().replace(authority, f"{authority}\n{files[1].read_text().strip()}"))
+        if is_endorsed:
+            cluster.stop_nodes(SERVER_NAMES, signal.SIGTERM)
+            shutil.copy(vendor_file, cluster.file)
+            cluster.restart_nodes(SERVER_NAMES)
+        output = cluster.run_twinfer("model", "publish", models[0], "--cluster", vendor_file, "--json").stdout
+        assert (json.loads(output)["model_version"] == version) == is_endorsed
+
+
 def test_a_revoked_retirement_can_be_repeated(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         retirement = ["retire", cluster.publish_model(models[0]), "--force"]

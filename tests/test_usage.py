@@ -110,6 +110,51 @@ def test_the_attempts_survive_the_loss_of_one_disk_per_pair(start_cluster, model
         assert read_usage(cluster, key="attempt_count") == expected
 
 
+@pytest.mark.parametrize("pair_count", [1, 2])
+def test_usage_survives_the_loss_of_one_disk_after_another(start_cluster, model, scans, pair_count):
+    names = [name for pair in range(pair_count) for name in get_server_names(pair)]
+    with start_cluster(pairs=pair_count, dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        infer_scans(cluster, scans, "hospital1")
+        vendor_flags = grant_monitor_role(cluster, "vendor")
+
+        def read_rows(name):
+            with contextlib.closing(sqlite3.connect(cluster.get_node_directory(name) / "data/usage.sqlite")) as database:
+                return set(database.execute("SELECT id, source, count FROM counters"))
+
+        for name in names:
+            wait_until(lambda: all(read_rows(other) == read_rows(names[0]) for other in names), 20)
+            cluster.kill_node(name)
+            for path in cluster.get_node_directory(name).glob("data/usage.sqlite*"):
+                path.unlink()
+            cluster.restart_node(name)
+        assert read_usage(cluster) == read_usage(cluster, *vendor_flags) == {("hospital1", "linear"): len(scans)}
+        assert read_usage(cluster, key="attempt_count")["hospital1", "linear"] >= len(scans)
+
+
+def test_the_counts_of_infer_are_durable_at_its_exit(start_cluster, model, scans):
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        assert "warning" not in infer_scans(cluster, scans, "hospital1").stderr
+        cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+        cluster.restart_nodes(get_server_names(0))
+        for key in ("request_count", "attempt_count"):
+            assert read_usage(cluster, key=key) == {("hospital1", "linear"): len(scans)}
+
+
+def test_a_restarted_gateway_reports_the_counts_of_its_spool(start_cluster, model, scans):
+    with start_cluster(gateway_set="canary_fraction=0", **CLUSTER_FLAGS) as cluster:
+        cluster.publish_model(model)
+        for scan in scans:
+            assert Gateway(cluster).send_request("/v1/models/linear/infer", scan.read_bytes()).status == 200
+        names = [*get_server_names(0), "gateway0"]
+        cluster.stop_nodes(names, signal.SIGKILL)
+        for path in cluster.directory.glob("nodes/*/data/usage.sqlite*"):
+            path.unlink()
+        cluster.restart_nodes(names)
+        assert wait_until(lambda: read_usage(cluster), 20) == {("hospital0", "linear"): len(scans)}
+
+
 def test_a_damaged_count_is_reported_and_never_archived(start_cluster, model, scans, tmp_path):
     name, archive_flags = "pair0-party0", ["--archive", tmp_path / "archive.sqlite"]
     with start_cluster(dealers=2, round_trip_ms=0) as cluster:
@@ -221,6 +266,7 @@ def test_a_request_that_two_pairs_evaluate_counts_once(start_cluster, run_twinfe
             return read_usage(cluster, key="attempt_count")["hospital0", "deep"] > len(request_ids)
 
         wait_until(cause_second_attempt, 120)
+        cluster.stop_nodes(["gateway0"], signal.SIGTERM)  # It reports its last counts before it exits.
         assert read_usage(cluster) == {("hospital0", "deep"): len(request_ids)}
 
 

@@ -13,7 +13,7 @@
 
 - A crash while the disk refuses every write leaves the same disk as a crash without a failure. Only a marker before each check could count
   it, and that would count ordinary crashes too, of which three stop the pair. `k` forgotten failures give a partner about log2 `k` bits.
-- An empty disk has no count, and the partner cannot be asked for it. Copies on the operator's other servers would be a feature.
+- An empty disk has no count, and the partner cannot be asked for it. The operator's other servers [now keep copies](lost-failed-checks.md), so both cases need a server that reaches none.
 - A salt in `ring::Prg` changes every mask, gate and stored share. It gains log2 of the number of targets, of 128 bits.
 
 **Test.** `FailedCheckSurvivesACrashWithAFullDisk`. `FailedCheckSurvivesACrashWithAFailingDisk` is an expected failure.

@@ -12,7 +12,7 @@ A new server copies the invalid one before the shares.
 **Failed attempt.** At first the forced retirement of the activated version ended the hold too. A tester of the fix (a model) showed that the thief's other version then scored scans, and that a pair
 which was added after the CA's removal held nothing.
 
-**Left.** A share has no signature, so only the vendor knows which versions are its own. The runbook now has it delete the others before it activates one.
+**Left.** A share has no signature, so only the vendor knows which versions are its own. An activation [now asks it](activation-releases-stolen-version.md).
 
 **Cost.** After a revocation without a renewal, pinned gateways and accepted requests wait for the vendor too.
 

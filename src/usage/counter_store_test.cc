@@ -212,5 +212,45 @@ TEST_F(CounterStoreTest, ANewFileGivesTheNewOwnerNoCountFromBeforeTheTransfer) {
   EXPECT_EQ(counts, (std::map<std::string, uint32_t>{{"", 2}, {"second", 1}}));
 }
 
+TEST_F(CounterStoreTest, ACopyGetsAllRowsThenOnlyTheChangesAndKeepsTheirVendor) {
+  const std::shared_ptr<CounterStore> source = *CounterStore::create_temporary();
+  const std::shared_ptr<CounterStore> target = open_store();
+  LocalCounters counters(UsageCounter::SOURCE_CLIENT);
+  const auto count_request = [&](size_t index) {
+    const UsageCounter counter = increment_counter(counters, {5, fmt::format("hospital{}", index), "chest"});
+    EXPECT_TRUE(source->merge_counters({counter}, {{"chest", "vendor"}}, 5).is_ok());
+    return counter;
+  };
+  wire::UsageCursor cursor;
+  const auto copy_changes = [&](uint64_t process_id) {
+    size_t count = 0;
+    for (bool has_more = true; has_more;) {
+      const wire::UsageChanges changes = *source->read_changes(cursor, process_id);
+      EXPECT_TRUE(target->merge_copies({changes.counters().begin(), changes.counters().end()}).is_ok());
+      count += changes.counters_size();
+      cursor = changes.next_cursor();
+      has_more = changes.has_more();
+    }
+    return count;
+  };
+  constexpr size_t kRowCount = 3 * CounterStore::kChangePageCounterCount;
+  for (size_t index = 0; index < kRowCount; ++index) {
+    // The new disk gets the client's counter first, and does not know that day's owner.
+    ASSERT_TRUE(target->merge_counters({count_request(index)}, {{"chest", "vendor"}}, 6).is_ok());
+  }
+  EXPECT_EQ(copy_changes(1), kRowCount);
+  EXPECT_EQ(copy_changes(1), 0);
+  count_request(0);
+  count_request(0);
+  count_request(kRowCount);
+  EXPECT_EQ(copy_changes(1), 2);
+  EXPECT_EQ(read_totals().at({5, "hospital0", "chest"}).request_count, 3);
+  EXPECT_EQ(copy_changes(2), kRowCount + 1);
+  wire::UsageQuery query;
+  query.set_last_day(5);
+  const Result<wire::UsagePage> page = target->read_page(query);
+  EXPECT_EQ(std::ranges::count(page->counters(), "vendor", &UsageCounter::vendor_name), kRowCount + 1);
+}
+
 }  // namespace
 }  // namespace twinfer::usage

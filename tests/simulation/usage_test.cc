@@ -86,5 +86,13 @@ TEST_F(UsageSimulationTest, AFlushedCountIsOnTheDisks) {
   EXPECT_EQ(compute_total().attempt_count, 3);
 }
 
+// No output share waits for the sync of its count.
+TEST_F(UsageSimulationTest, DISABLED_AnAttemptCountsAfterAnImmediateCrashOfBothServers) {
+  start_simulation();
+  simulation_->get_hospital(0).submit_scan(3s);
+  simulation_->run_until([this] { return count_successes() == 1; }, 10s);
+  EXPECT_EQ(compute_total().attempt_count, 1);
+}
+
 }  // namespace
 }  // namespace twinfer::simulation
