@@ -17,4 +17,4 @@ the duration of a commit may depend on its result. A gateway that shuts down rep
 **Cost.** `requests` lags by up to 0.6 s, and a shutdown takes that much longer. A result's transaction has two more statements, and a gateway reads the spool twice a second.
 
 **Test.** `src/gateway/spool/usage_counts_test.cc`, and `test_a_restarted_gateway_reports_the_counts_of_its_spool` in `tests/test_usage.py`.
-`test_a_request_that_two_pairs_evaluate_counts_once` read the count at the moment of the result. It now stops the gateway first, and expects the same number.
+`test_a_request_that_two_pairs_evaluate_counts_once` and `test_a_gateway_reports_no_usage_to_another_cluster` read the count at the moment of the result. They now stop the gateway first, and expect the same number.
