@@ -148,14 +148,18 @@ def test_no_activation_releases_an_unreviewed_version_after_a_revocation(start_c
 
 
 @pytest.mark.parametrize("is_endorsed", [True, False])
-def test_a_sharing_goes_to_a_further_ca_only_if_its_operator_lists_that_ca(start_cluster, models, tmp_path, is_endorsed):
+def test_a_sharing_goes_to_a_further_ca_only_if_its_operator_lists_that_ca(
+    start_cluster, models, tmp_path, is_endorsed
+):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         version = cluster.publish_model(models[0])
         files = ["--certificate", tmp_path / "ca.crt", "--private-key", tmp_path / "ca.key"]
         cluster.run_twinfer("certificate", "create-authority", "--organisation", "operator0", *files)
         authority = (cluster.directory / "credentials/operator0-ca.crt").read_text().strip()
         vendor_file = cluster.directory / "vendor.toml"
-        vendor_file.write_text(cluster.file.read_text().replace(authority, f"{authority}\n{files[1].read_text().strip()}"))
+        vendor_file.write_text(
+            cluster.file.read_text().replace(authority, f"{authority}\n{files[1].read_text().strip()}")
+        )
         if is_endorsed:
             cluster.stop_nodes(SERVER_NAMES, signal.SIGTERM)
             shutil.copy(vendor_file, cluster.file)

@@ -119,7 +119,9 @@ def test_usage_survives_the_loss_of_one_disk_after_another(start_cluster, model,
         vendor_flags = grant_monitor_role(cluster, "vendor")
 
         def read_rows(name):
-            with contextlib.closing(sqlite3.connect(cluster.get_node_directory(name) / "data/usage.sqlite")) as database:
+            with contextlib.closing(
+                sqlite3.connect(cluster.get_node_directory(name) / "data/usage.sqlite")
+            ) as database:
                 return set(database.execute("SELECT id, source, count FROM counters"))
 
         for name in names:

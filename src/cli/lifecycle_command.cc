@@ -158,7 +158,8 @@ Status run_publish(const PublishOptions& options) {
     client::Baseline baseline = std::move(listing.baseline);
     TWINFER_ASSIGN_OR_RETURN(listing, runtime->list_models());
     listing.baseline = std::move(baseline);  // The activation undoes no change that was made during the upload.
-    TWINFER_RETURN_IF_ERROR(options.keeps_other_versions ? Status() : check_held_versions(listing, model.manifest.name, version_id));
+    TWINFER_RETURN_IF_ERROR(
+        options.keeps_other_versions ? Status() : check_held_versions(listing, model.manifest.name, version_id));
     TWINFER_ASSIGN_OR_RETURN(report, runtime->change_version(listing, {.version_id = version_id}));
   }
   const bool is_active = options.activates || listing.versions[version_id].is_active;

@@ -39,22 +39,22 @@ class ServerService final : public node::NodeService {
     TWINFER_ASSIGN_OR_RETURN(auto usage_store,
                              usage::CounterStore::open_file(config.data_directory / "usage.sqlite",
                                                             server::UsageRecorder::kMaxDailyCounterCount));
-    TWINFER_ASSIGN_OR_RETURN(server_,
-                             server::Server::start_server(config, {.loop = resources.loop,
-                                                                   .workers = resources.workers,
-                                                                   .ledger_executor = resources.disk_executor,
-                                                                   .model_executor = model_executor_,
-                                                                   .usage_executor = usage_executor_,
-                                                                   .random = get_system_random(),
-                                                                   .network = resources.network,
-                                                                   .verifier = resources.verifier,
-                                                                   .metrics = resources.metrics,
-                                                                   .ledger = std::move(ledger),
-                                                                   .model_disk = std::move(model_disk),
-                                                                   .failed_check_directory = std::move(failed_checks),
-.failed_check_copy_directory = std::move(failed_check_copies),
-                                                                   .usage_store = std::move(usage_store),
-                                                                   .plans_in_parallel = true}));
+    TWINFER_ASSIGN_OR_RETURN(
+        server_, server::Server::start_server(config, {.loop = resources.loop,
+                                                       .workers = resources.workers,
+                                                       .ledger_executor = resources.disk_executor,
+                                                       .model_executor = model_executor_,
+                                                       .usage_executor = usage_executor_,
+                                                       .random = get_system_random(),
+                                                       .network = resources.network,
+                                                       .verifier = resources.verifier,
+                                                       .metrics = resources.metrics,
+                                                       .ledger = std::move(ledger),
+                                                       .model_disk = std::move(model_disk),
+                                                       .failed_check_directory = std::move(failed_checks),
+                                                       .failed_check_copy_directory = std::move(failed_check_copies),
+                                                       .usage_store = std::move(usage_store),
+                                                       .plans_in_parallel = true}));
     return {};
   }
 

@@ -85,7 +85,8 @@ Result<client::ServerReport> VendorRuntime::publish_version(const std::array<mod
 }
 
 Result<client::ModelListing> VendorRuntime::list_models() {
-  return wait_for_result<client::ModelListing>([&](auto on_done) { publisher_->list_models(on_done, kProcessStartTime); });
+  return wait_for_result<client::ModelListing>(
+      [&](auto on_done) { publisher_->list_models(on_done, kProcessStartTime); });
 }
 
 Result<client::ServerReport> VendorRuntime::change_version(const client::ModelListing& listing,
@@ -101,7 +102,8 @@ Result<client::ServerReport> VendorRuntime::renew_records(const client::ModelLis
 }
 
 model::PublicationTarget VendorRuntime::describe_target(const client::ModelListing& listing) const {
-  model::PublicationTarget target{.requires_validation = !config::is_local_cluster(cluster_), .endorsed_keys = listing.endorsed_keys};
+  model::PublicationTarget target{.requires_validation = !config::is_local_cluster(cluster_),
+                                  .endorsed_keys = listing.endorsed_keys};
   for (const config::PairEntry& pair : cluster_.pairs) {
     for (const size_t party_index : {0, 1}) {
       target.operator_keys[party_index].push_back(

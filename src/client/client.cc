@@ -204,8 +204,9 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
       }
       pending.last_pair_id = pair.id;
       const model::ModelVersion& version = *pending.request.version;
-      pending.usage = reporter_.count_request(attempt.get_channel(), version, resolver_.find_owner(version.manifest.name).value_or(""),
-                              attempt.get_id(), /*is_canary=*/pending.request.pair_id.has_value());
+      pending.usage = reporter_.count_request(attempt.get_channel(), version,
+                                              resolver_.find_owner(version.manifest.name).value_or(""),
+                                              attempt.get_id(), /*is_canary=*/pending.request.pair_id.has_value());
       finish_request(pending, attempt.take_output());
     }
   }

@@ -143,7 +143,8 @@ void FleetReporter::handle_pair_update(const std::string& signed_update) {
 }
 
 wire::StoredUsageCounter FleetReporter::count_request(PairChannel& channel, const model::ModelVersion& version,
-                                  const std::string& vendor_name, AttemptId attempt_id, bool is_canary) {
+                                                      const std::string& vendor_name, AttemptId attempt_id,
+                                                      bool is_canary) {
   const wire::UsageCounter& counter = counters_.increment_counter(
       {.day = get_day_(), .model_name = version.manifest.name, .version_id = version.id.to_bytes()}, attempt_id,
       vendor_name);

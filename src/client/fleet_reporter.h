@@ -15,7 +15,8 @@ class FleetReporter {
   static constexpr Duration kFlushTimeout = std::chrono::seconds(3);
   using UsageListener = Callback<void(const wire::StoredUsageCounter&)>;
 
-  FleetReporter(EventLoop& loop, const PairPool& pool, uint32_t (*get_day)()) : loop_(loop), pool_(pool), get_day_(get_day) {}
+  FleetReporter(EventLoop& loop, const PairPool& pool, uint32_t (*get_day)())
+      : loop_(loop), pool_(pool), get_day_(get_day) {}
 
   // `owner` outlives the reporter. `gateway_name` is empty for a command.
   void follow_pair_updates(config::ClusterOwner& owner, const std::string& gateway_name);
@@ -25,8 +26,8 @@ class FleetReporter {
   void handle_pair_update(const std::string& signed_update);
   // Called once per request, a canary too, when an attempt on `channel` has both output shares. Returns
   // the counter in which the request belongs, with the request's index in it as the count.
-  wire::StoredUsageCounter count_request(PairChannel& channel, const model::ModelVersion& version, const std::string& vendor_name,
-                     AttemptId attempt_id, bool is_canary);
+  wire::StoredUsageCounter count_request(PairChannel& channel, const model::ModelVersion& version,
+                                         const std::string& vendor_name, AttemptId attempt_id, bool is_canary);
 
   // For a gateway, which counts in its spool. From then on, the servers get only the stored counters. `on_canary` gets
   // the result of count_request() for each canary.
@@ -35,8 +36,8 @@ class FleetReporter {
   // Replaces the stored counters, and sends those that have grown. Omits those of other clusters and hospitals.
   void report_stored_counters(const std::vector<wire::StoredUsageCounter>& counters);
 
-  // Before an exit. Calls `on_done` once two servers, or the only reachable one, have synced all counters, and otherwise
-  // after kFlushTimeout. It fails if none has.
+  // Before an exit. Calls `on_done` once two servers, or the only reachable one, have synced all counters, and
+  // otherwise after kFlushTimeout. It fails if none has.
   void flush_usage(Callback<void(Status)> on_done);
   void handle_stored_usage(const PairChannel& channel, Party party, uint64_t flush_id);
 

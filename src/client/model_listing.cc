@@ -69,7 +69,8 @@ std::string compute_record_digest(const wire::SignedRecord& record) {
   return std::string(model::view_as_text(model::compute_digest({model::view_as_bytes(record.SerializeAsString())})));
 }
 
-Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority, TimePoint start_time) {
+Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority,
+                         TimePoint start_time) {
   Baseline baseline{start_time, list_later_record_digests(inventories, start_time)};
   std::map<std::string, std::vector<uint64_t>> promised_numbers;
   for (const ServerInventory* server : inventories) {

@@ -57,13 +57,14 @@ struct ServerInventory {
   size_t party_index = 0;
   wire::ModelInventory inventory;
   std::string authority_key;  // In a listing: of the CA that has authenticated the server.
-  TimePoint inventory_time;  // In a listing: halfway between the request and the response.
+  TimePoint inventory_time;   // In a listing: halfway between the request and the response.
 };
 
 std::string compute_record_digest(const wire::SignedRecord& record);
 
 // `is_majority`: the inventories are those of more than half of the servers.
-Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority, TimePoint start_time);
+Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority,
+                         TimePoint start_time);
 
 // `inventories` has both servers of each pair in turn. Where servers disagree about a name's owner, the listing shows
 // the records of `organisation`.

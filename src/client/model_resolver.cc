@@ -64,7 +64,8 @@ void ModelResolver::start_resolution(const Query& query, Entry& entry) {
 
 void ModelResolver::validate_entry(const Query& query, Entry& entry, const wire::ModelQuery& answered_query) {
   const uint64_t current_time_ms = (loop_.get_time() - start_time_) / std::chrono::milliseconds(1);
-  const TimePoint send_time = start_time_ + std::chrono::milliseconds(std::min(answered_query.send_time_ms(), current_time_ms));
+  const TimePoint send_time =
+      start_time_ + std::chrono::milliseconds(std::min(answered_query.send_time_ms(), current_time_ms));
   if (entry.resolution ? !answered_query.is_poll() : send_time - entry.validation_time < kCacheTimeout) {
     entry.validation_time = std::max(entry.validation_time, send_time);
   }

@@ -54,7 +54,12 @@ class ModelResolver {
 
   ModelResolver(EventLoop& loop, RandomSource& random, const PairPool& pool,
                 const identity::SignatureVerifier& verifier, std::map<std::string, ModelVersionId> pinned_versions)
-      : loop_(loop), start_time_(loop.get_time()), random_(random), pool_(pool), verifier_(verifier), pinned_versions_(std::move(pinned_versions)) {}
+      : loop_(loop),
+        start_time_(loop.get_time()),
+        random_(random),
+        pool_(pool),
+        verifier_(verifier),
+        pinned_versions_(std::move(pinned_versions)) {}
 
   // Calls `on_done` once, within kResolveTimeout. kUnavailable means that no server can answer yet.
   void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, VersionCallback on_done);
@@ -122,7 +127,7 @@ class ModelResolver {
   struct Entry {
     std::shared_ptr<const model::ModelVersion> version;  // A newer record may have replaced or retired it.
     bool is_resolved = false;                            // The last resolution succeeded.
-    bool has_timed_out = false;  // It returned the expired version.
+    bool has_timed_out = false;                          // It returned the expired version.
     // When the last answered query was sent. Its answer may have waited in a socket during a pause.
     TimePoint validation_time;
     std::optional<Resolution> resolution;

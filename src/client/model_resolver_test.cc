@@ -141,7 +141,8 @@ TEST_F(ModelResolverTest, DISABLED_AScanLateInACutGetsTheVersionOfAConfirmedActi
 TEST_F(ModelResolverTest, AnAnswerFromBeforeAPauseValidatesNothing) {
   start_fleet(1);
   server::testing::PausableEventLoop client_loop(loop_);
-  const auto network = internet_.create_network("paused", {identity::Role::kHospital, "hospital", "paused"}, client_loop);
+  const auto network =
+      internet_.create_network("paused", {identity::Role::kHospital, "hospital", "paused"}, client_loop);
   for (Duration delay = 0ms; delay < 600ms; delay += 10ms) {
     pairs_[0].activation_sequence = 1;
     client_ = *Client::create(client_loop, *network, random_, verifier_, entries_);

@@ -141,7 +141,8 @@ void Publisher::request_inventory(Server& server, int request_count) {
       const TimePoint tie_time = command_start_time_ + std::chrono::milliseconds(command.age_ms());
       return request_time <= tie_time && tie_time < loop_.get_time();
     };
-    if (request_count < kMaxInventoryRequestCount && std::ranges::any_of(server.inventory.command_ages(), is_ambiguous)) {
+    if (request_count < kMaxInventoryRequestCount &&
+        std::ranges::any_of(server.inventory.command_ages(), is_ambiguous)) {
       request_inventory(server, request_count + 1);
       return;
     }

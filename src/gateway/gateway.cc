@@ -194,7 +194,8 @@ void Gateway::run_periodic_checks() {
     spdlog::info("the spool works again");
   }
   has_spool_failed_ = !health.is_ok();
-  if (on_drained_ && ((service_.is_drained() && usage_reporter_.finish_reporting()) || loop_.get_time() >= drain_deadline_)) {
+  if (on_drained_ &&
+      ((service_.is_drained() && usage_reporter_.finish_reporting()) || loop_.get_time() >= drain_deadline_)) {
     std::exchange(on_drained_, nullptr)();
   }
   loop_.post_after(kCheckInterval, lifetime_.bind_callback([this] { run_periodic_checks(); }));

@@ -14,8 +14,8 @@ namespace twinfer::model_store {
 // Each round asks one random server, so the cost does not grow with the fleet, and a change reaches n servers in about
 // log(n) rounds. Before the first round, and before the server answers hospitals, it takes the records of several
 // servers at once, since any one of them may have been down too. It awaits each one that completes the handshake
-// until the link's timeout. Since its disk may be old or empty, it votes only after it has copied the records and ballots of one server that votes, or of all other
-// servers of its operator. Used on the server's event loop.
+// until the link's timeout. Since its disk may be old or empty, it votes only after it has copied the records and
+// ballots of one server that votes, or of all other servers of its operator. Used on the server's event loop.
 class ModelReplicator {
  public:
   // The references outlive the replicator. Each round reads the current cluster from `config`.

@@ -98,8 +98,8 @@ void ModelService::accept_connection(std::unique_ptr<transport::Connection> conn
   const size_t max_count = peer.role == identity::Role::kVendor ? kMaxVendorConnectionCount : kMaxServerConnectionCount;
   if (static_cast<size_t>(std::ranges::count_if(peers_, has_same_role)) >= max_count) {
     connection->send_message(
-        make_response(make_error(ErrorCode::kResourceExhausted, "the server already has {} {} connections",
-                                 max_count, identity::get_role_name(peer.role))));
+        make_response(make_error(ErrorCode::kResourceExhausted, "the server already has {} {} connections", max_count,
+                                 identity::get_role_name(peer.role))));
     return;
   }
   const uint64_t peer_id = next_peer_id_++;
@@ -126,8 +126,9 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
   const identity::Identity& peer = peers_.at(peer_id).connection->get_peer();
   if ((request.has_usage_cursor() || request.has_failed_checks()) && peer.role == identity::Role::kServer &&
       handle_server_request_) {
-    handle_server_request_(request, peers_.at(peer_id).lifetime.bind_callback(
-                                        [this, peer_id](const wire::VendorResponse& response) { send_response(peer_id, response); }));
+    handle_server_request_(
+        request, peers_.at(peer_id).lifetime.bind_callback(
+                     [this, peer_id](const wire::VendorResponse& response) { send_response(peer_id, response); }));
     return {};
   }
   if (!request.has_get_inventory() && request.has_read_chunk() != (peer.role == identity::Role::kServer)) {

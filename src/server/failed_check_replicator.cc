@@ -44,8 +44,8 @@ Result<FailedCheckStates> merge_with_directories(FailedCheckStates states, const
     if (is_own && !own_files.contains(own_name)) {
       TWINFER_RETURN_IF_ERROR(create_empty_file(own_directory, own_name, own_name + ".partial"));
     }
-    const std::string name = fmt::format("{}.{}.{}", is_cleared ? kClearedState : (is_own ? kOwnState : kCopiedState),
-                                         own_name, key.second);
+    const std::string name =
+        fmt::format("{}.{}.{}", is_cleared ? kClearedState : (is_own ? kOwnState : kCopiedState), own_name, key.second);
     if (!copy_files.contains(name)) {
       TWINFER_RETURN_IF_ERROR(create_empty_file(copy_directory, name, "partial"));
     }
@@ -188,15 +188,14 @@ void FailedCheckReplicator::start_exchange(const config::Endpoint& holder) {
       end_exchange();
     });
   };
-  *exchange =
-      std::make_unique<transport::ModelStoreLink>(loop_, network_, holder, kHolderResponseTimeout, send_checks,
-                                                  [end_exchange](const Error& /*error*/) { end_exchange(); });
+  *exchange = std::make_unique<transport::ModelStoreLink>(loop_, network_, holder, kHolderResponseTimeout, send_checks,
+                                                          [end_exchange](const Error& /*error*/) { end_exchange(); });
   (*exchange)->set_connect_timeout(kHolderConnectTimeout);
 }
 
 void FailedCheckReplicator::poll_directories(int remaining_poll_count) {
-  synchronize_directories(round_lifetime_.bind_callback(
-      [this, remaining_poll_count, previous_states = states_](const Status& status) {
+  synchronize_directories(
+      round_lifetime_.bind_callback([this, remaining_poll_count, previous_states = states_](const Status& status) {
         const bool has_open_check = has_own_check(/*is_cleared=*/false);
         log_.set_replicating(!status.is_ok() && has_open_check);
         if (!has_open_check && !has_own_check(/*is_cleared=*/true)) {

@@ -200,18 +200,20 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
 
 void Server::answer_server(const wire::VendorRequest& request, Callback<void(wire::VendorResponse)> on_done) {
   if (request.has_failed_checks()) {
-    failed_check_replicator_.exchange_checks(request.failed_checks(), [on_done = std::move(on_done)](wire::FailedChecks checks) mutable {
-      wire::VendorResponse response;
-      *response.mutable_failed_checks() = std::move(checks);
-      on_done(std::move(response));
-    });
+    failed_check_replicator_.exchange_checks(request.failed_checks(),
+                                             [on_done = std::move(on_done)](wire::FailedChecks checks) mutable {
+                                               wire::VendorResponse response;
+                                               *response.mutable_failed_checks() = std::move(checks);
+                                               on_done(std::move(response));
+                                             });
     return;
   }
-  usage_recorder_.read_changes(request.usage_cursor(), [on_done = std::move(on_done)](wire::UsageChanges changes) mutable {
-    wire::VendorResponse response;
-    *response.mutable_usage_changes() = std::move(changes);
-    on_done(std::move(response));
-  });
+  usage_recorder_.read_changes(request.usage_cursor(),
+                               [on_done = std::move(on_done)](wire::UsageChanges changes) mutable {
+                                 wire::VendorResponse response;
+                                 *response.mutable_usage_changes() = std::move(changes);
+                                 on_done(std::move(response));
+                               });
 }
 
 void Server::destroy_session() {

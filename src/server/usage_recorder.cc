@@ -4,8 +4,8 @@
 
 namespace twinfer::server {
 
-UsageRecorder::UsageRecorder(EventLoop& loop, Executor& executor, RandomSource& random, std::shared_ptr<usage::CounterStore> store,
-                             Party party, uint32_t pair_id)
+UsageRecorder::UsageRecorder(EventLoop& loop, Executor& executor, RandomSource& random,
+                             std::shared_ptr<usage::CounterStore> store, Party party, uint32_t pair_id)
     : loop_(loop),
       executor_(executor),
       store_(std::move(store)),
@@ -41,8 +41,8 @@ Status UsageRecorder::add_client_counter(const std::string& hospital_name, wire:
     return add_context(status.get_error(), "invalid usage counter");
   }
   const uint32_t current_day = usage::get_current_day();
-  if (store_ != nullptr && counter.day() >= current_day - usage::kRetainedDayCount && counter.day() <= current_day + 1 &&
-      queued_counters_[hospital_name].get_size() < kMaxUnwrittenCounterCount) {
+  if (store_ != nullptr && counter.day() >= current_day - usage::kRetainedDayCount &&
+      counter.day() <= current_day + 1 && queued_counters_[hospital_name].get_size() < kMaxUnwrittenCounterCount) {
     add_counter(counter);
   }
   return {};

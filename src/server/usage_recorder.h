@@ -18,8 +18,8 @@ class UsageRecorder {
   static constexpr size_t kMaxUnwrittenCounterCount = 1024;
 
   // Tasks on `executor` block on `store`. Without a store, as in simulations, the counters are checked and discarded.
-  UsageRecorder(EventLoop& loop, Executor& executor, RandomSource& random, std::shared_ptr<usage::CounterStore> store, Party party,
-                uint32_t pair_id);
+  UsageRecorder(EventLoop& loop, Executor& executor, RandomSource& random, std::shared_ptr<usage::CounterStore> store,
+                Party party, uint32_t pair_id);
   // Blocks for a last write.
   ~UsageRecorder();
 
@@ -60,7 +60,7 @@ class UsageRecorder {
   usage::ModelOwners model_owners_;
   std::map<std::string, usage::CounterSet> queued_counters_;  // By hospital.
   std::vector<wire::UsageCounter> submitted_counters_;        // Of the running write.
-  uint64_t write_count_ = 0;  // Of the successful ones.
+  uint64_t write_count_ = 0;                                  // Of the successful ones.
   uint64_t requested_write_count_ = 0;
   bool is_writing_ = false;
   bool is_write_scheduled_ = false;

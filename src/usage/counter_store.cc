@@ -160,7 +160,8 @@ Status CounterStore::record_owner(const std::string& model_name, const std::stri
       {model_name, vendor_name, current_day});
 }
 
-Status CounterStore::write_counter(const wire::UsageCounter& counter, bool is_copy, std::vector<uint64_t>& changed_rows) {
+Status CounterStore::write_counter(const wire::UsageCounter& counter, bool is_copy,
+                                   std::vector<uint64_t>& changed_rows) {
   const auto source = static_cast<uint64_t>(counter.source());
   TWINFER_ASSIGN_OR_RETURN(const AttemptId id, AttemptId::parse_bytes(counter.id()));
   TWINFER_ASSIGN_OR_RETURN(
@@ -250,13 +251,13 @@ Result<wire::UsageChanges> CounterStore::read_changes(wire::UsageCursor cursor, 
   // The rows below the cursor's are those from before its first change that no page has had.
   if (const uint64_t end_index = cursor.row_index(); end_index > 0) {
     size_t row_count = 0;
-    TWINFER_RETURN_IF_ERROR(database_->run_statement(
-        "SELECT * FROM counters WHERE row_index < ? ORDER BY row_index DESC LIMIT ?",
-        {end_index, kChangePageCounterCount}, [&](const storage::SqliteDatabase::Row& row) {
-          ++row_count;
-          cursor.set_row_index(row.get_integer(0));
-          return add_counter(row);
-        }));
+    TWINFER_RETURN_IF_ERROR(
+        database_->run_statement("SELECT * FROM counters WHERE row_index < ? ORDER BY row_index DESC LIMIT ?",
+                                 {end_index, kChangePageCounterCount}, [&](const storage::SqliteDatabase::Row& row) {
+                                   ++row_count;
+                                   cursor.set_row_index(row.get_integer(0));
+                                   return add_counter(row);
+                                 }));
     cursor.set_row_index(row_count == kChangePageCounterCount ? cursor.row_index() : 0);
   }
   changes.set_has_more(cursor.row_index() > 0 || cursor.change_index() < change_count_);

@@ -90,9 +90,9 @@ void Cluster::start_server(size_t index) {
                     .ledger = node.ledger,
                     .model_disk = node.model_disk,
                     .failed_check_directory = node.failed_checks,
-.failed_check_copy_directory = node.failed_check_copies,
+                    .failed_check_copy_directory = node.failed_check_copies,
                     .generation_parameters = server::testing::get_test_generation_parameters(),
- .usage_store = node.usage_store});
+                    .usage_store = node.usage_store});
 }
 
 void Cluster::kill_server(size_t index, DiskLoss disk_loss) {

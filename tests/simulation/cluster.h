@@ -62,7 +62,7 @@ struct ServerNode {
   std::shared_ptr<model_store::testing::SimulatedModelDisk> failed_check_copies =
       std::make_shared<model_store::testing::SimulatedModelDisk>();
   std::shared_ptr<usage::CounterStore> usage_store;  // Null without Scenario::counts_usage.
-  std::map<std::string, std::string> model_backup;  // The files of an old disk.
+  std::map<std::string, std::string> model_backup;   // The files of an old disk.
   std::unique_ptr<ServerProcess> process;
   size_t peak_memory_bytes = 0;  // Of the processes that have ended.
 

@@ -44,7 +44,8 @@ class UsageSimulationTest : public SimulationTest {
   }
 
   void crash_server(size_t index, DiskLoss disk_loss) {
-    simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 100ms, .server_index = index, .disk_loss = disk_loss});
+    simulation_->start_fault(
+        {.kind = FaultKind::kServerCrash, .duration = 100ms, .server_index = index, .disk_loss = disk_loss});
   }
 
   size_t client_count_ = 0;

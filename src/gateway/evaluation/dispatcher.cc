@@ -153,8 +153,9 @@ void Dispatcher::request_exchange() {
           return;
         }
         spool_recovery_time_ = std::min(spool_recovery_time_, loop_.get_time());
-        unsaved_canary_usage_.erase(unsaved_canary_usage_.begin(), unsaved_canary_usage_.begin() + std::ssize(shared_report->canary_usage));
-    unsaved_leases_.erase(unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count);
+        unsaved_canary_usage_.erase(unsaved_canary_usage_.begin(),
+                                    unsaved_canary_usage_.begin() + std::ssize(shared_report->canary_usage));
+        unsaved_leases_.erase(unsaved_leases_.begin(), unsaved_leases_.begin() + outcome_count);
         std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
         handle_assignment(*assignment);
       }));
@@ -225,7 +226,8 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, clie
   if (response.result.is_ok()) {
     failures_.erase(queue.version_id);
     slots_.set_failing(queue.version_id, false);
-    end_lease(queue, {lease, std::move(response.result->logits_fixed_point), std::move(history), std::move(response.usage)});
+    end_lease(queue,
+              {lease, std::move(response.result->logits_fixed_point), std::move(history), std::move(response.usage)});
     return;
   }
   const Error& error = response.result.get_error();

@@ -28,18 +28,18 @@ void UsageReporter::report_counters() {
   run_in_background(
       disk_executor_, 0, loop_,
       [spool = spool_] { return read_usage_counters(spool->get_database(), usage::get_current_day()); },
-      lifetime_.bind_callback([this, is_last = state_ != State::kReporting](
-                                  const Result<std::vector<wire::StoredUsageCounter>>& counters) {
-        if (counters.is_ok()) {  // A failure shows in the spool's health.
-          client_.get_fleet_reporter().report_stored_counters(*counters);
-        }
-        if (is_last) {
-          client_.get_fleet_reporter().flush_usage(
-              lifetime_.bind_callback([this](const Status& /*status*/) { state_ = State::kFinished; }));
-        } else {
-          schedule_report();
-        }
-      }));
+      lifetime_.bind_callback(
+          [this, is_last = state_ != State::kReporting](const Result<std::vector<wire::StoredUsageCounter>>& counters) {
+            if (counters.is_ok()) {  // A failure shows in the spool's health.
+              client_.get_fleet_reporter().report_stored_counters(*counters);
+            }
+            if (is_last) {
+              client_.get_fleet_reporter().flush_usage(
+                  lifetime_.bind_callback([this](const Status& /*status*/) { state_ = State::kFinished; }));
+            } else {
+              schedule_report();
+            }
+          }));
 }
 
 }  // namespace twinfer::gateway

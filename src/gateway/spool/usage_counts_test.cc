@@ -15,12 +15,14 @@ class UsageCountsTest : public testing::SpoolFixture {
     return usage;
   }
   void store_result(const LeasedRequest& request) {
-    const WorkReport report = {.ended_leases = {{request.lease, compute_reference(request.record), {}, count_result()}}};
+    const WorkReport report = {
+        .ended_leases = {{request.lease, compute_reference(request.record), {}, count_result()}}};
     ASSERT_TRUE(spool_->exchange_work(report).is_ok());
   }
   std::vector<uint32_t> read_counts(uint32_t current_day = 100) {
     std::vector<uint32_t> counts;
-    for (const auto counters = read_usage_counters(spool_->get_database(), current_day); const auto& stored : *counters) {
+    for (const auto counters = read_usage_counters(spool_->get_database(), current_day);
+         const auto& stored : *counters) {
       counts.push_back(stored.counter().count());
     }
     return counts;
@@ -33,8 +35,8 @@ TEST_F(UsageCountsTest, OnlyTheStoredResultOfARequestCounts) {
   add_request();
   const LeasedRequest request = claim_requests().at(0);
   LeasedRequest former_request = request;
-  former_request.lease = std::make_shared<const LeaseGrant>(
-      LeaseGrant{request.lease->table, request.lease->id, request.lease->token + 1});
+  former_request.lease =
+      std::make_shared<const LeaseGrant>(LeaseGrant{request.lease->table, request.lease->id, request.lease->token + 1});
   store_result(former_request);
   EXPECT_THAT(read_counts(), ::testing::IsEmpty());
   store_result(request);

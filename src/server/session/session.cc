@@ -25,7 +25,8 @@ Error explain_catch_up_failure(const ServerContext& server, const Error& error) 
 
 }  // namespace
 
-Session::Session(ServerContext& server, UsageRecorder& usage, Handshake handshake, Callback<void(const Error&)> on_ended)
+Session::Session(ServerContext& server, UsageRecorder& usage, Handshake handshake,
+                 Callback<void(const Error&)> on_ended)
     : server_(server),
       on_ended_(std::move(on_ended)),
       id_(handshake.session_id),

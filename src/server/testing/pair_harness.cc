@@ -54,21 +54,21 @@ void PairHarness::start_server(Party party) {
   servers_[index] = std::make_unique<ServerProcess>(loop_, internet_, get_endpoint(party));
   ServerProcess& process = *servers_[index];
   model_disks_[index] = std::make_shared<model_store::testing::SimulatedModelDisk>();
-  process.server =
-      *Server::start_server(std::move(config), {.loop = process.loop,
-                                                .workers = process.workers,
-                                                .ledger_executor = process.ledger_executor,
-                                                .model_executor = process.model_executor,
-                                                .usage_executor = process.model_executor,
-                                                .random = random_,
-                                                .network = *process.network,
-                                                .verifier = verifier_,
-                                                .metrics = process.metrics,
-                                                .ledger = ledgers_[index],
-                                                .model_disk = model_disks_[index],
-                                                .failed_check_directory = failed_check_directories_[index],
-.failed_check_copy_directory = std::make_shared<model_store::testing::SimulatedModelDisk>(),
-                                                .generation_parameters = get_test_generation_parameters()});
+  process.server = *Server::start_server(
+      std::move(config), {.loop = process.loop,
+                          .workers = process.workers,
+                          .ledger_executor = process.ledger_executor,
+                          .model_executor = process.model_executor,
+                          .usage_executor = process.model_executor,
+                          .random = random_,
+                          .network = *process.network,
+                          .verifier = verifier_,
+                          .metrics = process.metrics,
+                          .ledger = ledgers_[index],
+                          .model_disk = model_disks_[index],
+                          .failed_check_directory = failed_check_directories_[index],
+                          .failed_check_copy_directory = std::make_shared<model_store::testing::SimulatedModelDisk>(),
+                          .generation_parameters = get_test_generation_parameters()});
   fill_catalog(party);
 }
 
