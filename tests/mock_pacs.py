@@ -1,6 +1,7 @@
 """A scriptable PACS and a sender, on pynetdicom, with a gateway that serves a linear model between them."""
 
 import contextlib
+import copy
 import json
 import threading
 
@@ -9,9 +10,10 @@ import pynetdicom
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import create_image_dataset
-from harness.pacs_index import PacsIndex
+from harness.pacs_index import PENDING, UID_KEYWORDS, PacsIndex
 from harness.resending import get_error_comment, resend_delayed_message
 from pydicom import uid
+from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelGet
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
 SUCCESS, OUT_OF_RESOURCES, CANNOT_UNDERSTAND = 0x0000, 0xA700, 0xC000
@@ -54,6 +56,33 @@ class MockPacs:
         self.is_released = threading.Event()
         self.server = self.index.start_server(("127.0.0.1", 0), self.handle_store, max_association_count, **options)
         self.server.bind(pynetdicom.evt.EVT_C_FIND, self.handle_find)
+
+    def allow_retrieval(self):
+        """Serves C-GET for the instances that `index` gets from now on. `retrieval_status` can refuse it."""
+        self.files, self.retrievals, self.retrieval_status = {}, [], SUCCESS
+        add_instances = self.index.add_instances
+
+        def add_files(*instances):
+            self.files |= {instance.SOPInstanceUID: copy.deepcopy(instance) for instance in instances}
+            add_instances(*instances)
+
+        self.index.add_instances = add_files
+        for context in self.server.contexts:
+            context.scu_role = context.scp_role = True
+        self.server.contexts.append(pynetdicom.build_context(StudyRootQueryRetrieveInformationModelGet))
+        self.server.bind(pynetdicom.evt.EVT_C_GET, self.handle_get)
+
+    def handle_get(self, event):
+        self.retrievals.append(request := event.identifier)
+        entries = [
+            entry
+            for entry in self.index.list_instances(request.StudyInstanceUID)
+            if all(request.get(keyword) in (None, entry.get(keyword)) for keyword in UID_KEYWORDS)
+        ]
+        yield len(entries)
+        for entry in entries:
+            is_allowed = self.retrieval_status == SUCCESS
+            yield (PENDING, self.files[entry.SOPInstanceUID]) if is_allowed else (self.retrieval_status, None)
 
     def handle_find(self, event):
         if event.identifier.QueryRetrieveLevel == "IMAGE":

@@ -155,12 +155,17 @@ def test_update_of_a_name_with_code_extensions_is_adopted(utf8_site):
     assert list_result_patients(utf8_site, scan) == [("E10", "Ash^Пётр")] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Orthanc indexes the ID as 3, like a corrected one")
-def test_patient_id_that_the_pacs_misreads_gets_its_report(site):
-    scan = create_scan(SpecificCharacterSet=["ISO 2022 IR 6", "ISO 2022 IR 100"], PatientID="Ä3")
-    site.archive_instance(scan)
+@pytest.mark.parametrize(
+    ("site_fixture", "character_set", "patient_id"),
+    [("site", ["ISO 2022 IR 6", "ISO 2022 IR 100"], "Ä3"), ("site", UTF8, "?4719"), ("utf8_site", "", "Ä5")],
+)
+def test_patient_id_that_the_pacs_misreads_gets_its_report(request, site_fixture, character_set, patient_id):
+    site = request.getfixturevalue(site_fixture)
+    scan = create_scan(SpecificCharacterSet=character_set, PatientID=patient_id)
+    resources = site.archive_instance(scan)
     site.send_to_gateway(scan)
     assert site.wait_for_attempt(scan) == "delivered"
+    assert len(json.loads(site.orthanc.send_request(f"/studies/{resources['ParentStudy']}/instances"))) == 3
 
 
 @pytest.mark.parametrize(

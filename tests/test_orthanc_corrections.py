@@ -63,10 +63,10 @@ class Site:
 
 
 @contextlib.contextmanager
-def start_site(run_twinfer, start_cluster, directory, *report_keys, **orthanc_settings):
+def start_site(run_twinfer, start_cluster, directory, *report_keys, gateway_settings=(), **orthanc_settings):
     orthanc = Orthanc(directory)
     keys = [f"address=127.0.0.1:{orthanc.dicom_port}", "ae_title=ORTHANC", "overlays=true", *report_keys]
-    settings = [f"dicom.reports.{key}" for key in keys]
+    settings = [f"dicom.reports.{key}" for key in keys] + list(gateway_settings)
     with (
         start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
         orthanc.run_process(cluster.get_node("gateway0")["dicom_port"], **orthanc_settings),
@@ -90,7 +90,7 @@ def site(run_twinfer, start_cluster, tmp_path_factory):
         ("new_uids_kept_source", "delivered", IMAGE_AND_RESULTS, IMAGE),
         ("same_uids_kept_source", "under 2 patients", IMAGE, IMAGE),
         ("moved_series", "does not have the image", [], ["CR", "DX"]),
-        ("rejection_note", "delivered", ["CR", "KO", "OT", "SR"], []),  # Orthanc ignores notes, and shows the image.
+        ("rejection_note", "a rejection note", ["CR", "KO"], []),  # Orthanc ignores notes, and shows the image.
     ],
 )
 def test_report_after_a_correction_is_only_stored_beside_its_image(
@@ -106,13 +106,22 @@ def test_report_after_a_correction_is_only_stored_beside_its_image(
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Orthanc confirms both images, and links neither")
-def test_original_beside_its_corrected_copy_gets_no_report(site):
-    scan = create_scan(PatientID="FORMER-KEPT")
-    site.correct_image("new_uids_kept_source", scan, site.archive_instance(scan), "RIGHT-KEPT")
+class ReportUnderFormerPatientError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+NO_QUERY_KEY = pytest.mark.xfail(strict=True, raises=ReportUnderFormerPatientError, reason="no query finds the copy")
+
+
+@pytest.mark.parametrize("study_time", ["101500", pytest.param("", marks=NO_QUERY_KEY)])
+def test_original_beside_its_corrected_copy_gets_no_report(site, study_time):
+    times = {"StudyDate": "20240301", "StudyTime": study_time, "ContentDate": "20240301", "ContentTime": "101533.25"}
+    scan = create_scan(len(study_time), PatientID=f"FORMER-KEPT{study_time}", **times)
+    site.correct_image("new_uids_kept_source", scan, site.archive_instance(scan), f"RIGHT-KEPT{study_time}")
     site.send_to_gateway(scan)
     site.wait_for_attempt(scan)
-    assert site.list_modalities(scan.PatientID) == IMAGE
+    if site.list_modalities(scan.PatientID) != IMAGE:
+        raise ReportUnderFormerPatientError
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ CORRECTIONS = {
     "new_uids_kept_source": (False, None),
     "same_uids_kept_source": (True, "several_patients"),
     "moved_series": (True, "image_absent"),
-    "rejection_note": (False, None),
+    "rejection_note": (True, "image_absent"),
 }
 
 

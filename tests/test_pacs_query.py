@@ -4,6 +4,7 @@ import threading
 
 import pytest
 from conftest import edit_file, wait_until
+from harness import pacs_index
 from harness.pacs_index import QUERY_CONTEXT, PacsIndex
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
@@ -12,6 +13,8 @@ from test_gateway_resends import change_scan
 
 ABSENT = "does not have the image"
 ALERT_DELAY_S = 1
+BIRTH_DATE = {"PatientBirthDate": "19500101"}
+OTHER_PERSON = {"PatientName": "Birch^Bob", "PatientBirthDate": "19800202"}
 
 
 @pytest.fixture(scope="module")
@@ -59,6 +62,13 @@ def test_late_image_gets_its_report_without_a_person(gateway):
         ({"IssuerOfPatientID": "EAST"}, {"IssuerOfPatientID": "WEST"}, "another Issuer"),
         ({"PatientID": ""}, {"PatientName": "Birch^Bob"}, "another name or birth date"),
         ({"PatientID": ""}, {"PatientBirthDate": "19800202"}, "another name or birth date"),
+        (BIRTH_DATE, OTHER_PERSON, "another name and birth date"),
+        (
+            BIRTH_DATE | {"IssuerOfPatientID": "EAST"},
+            OTHER_PERSON | {"IssuerOfPatientID": ""},
+            "another name and birth",
+        ),
+        (BIRTH_DATE, OTHER_PERSON | {"IssuerOfPatientID": "WEST"}, "another name and birth date"),
         ({}, {"ViewPosition": "LL"}, "View Position that the model excludes"),
         ({"ViewPosition": "", "SeriesDescription": "CHEST PA"}, {"ViewPosition": "RLD"}, "View Position"),
     ],
@@ -115,6 +125,8 @@ DEMOGRAPHICS = {"PatientName": "Birch^Bob", "PatientBirthDate": "19800202", "Pat
         (UTF8 | {"PatientName": "Иванов^Иван"}, LATIN | {"PatientName": "^"}, False),
         ({"IssuerOfPatientID": ""}, {"IssuerOfPatientID": "PACS"}, False),
         ({"IssuerOfPatientID": "EAST"}, {"IssuerOfPatientID": ""}, False),
+        ({"IssuerOfPatientID": ""}, {"IssuerOfPatientID": "PACS", "PatientName": "Doe^Jane"}, True),
+        (BIRTH_DATE | {"IssuerOfPatientID": "EAST"}, OTHER_PERSON, True),
         ({"PatientID": "  4711"}, {"PatientID": "4711"}, True),
         ({"PatientID": ""}, {}, False),
     ],
@@ -126,6 +138,16 @@ def test_report_has_the_current_attributes_of_the_same_patient(gateway, attribut
     expected = attributes | (update if is_adopted else {})
     for instance in wait_for_instances(gateway, scan):
         assert {keyword: instance.get(keyword) for keyword in expected} == expected
+
+
+def test_empty_patient_id_that_matches_every_key_confirms_no_id(gateway, monkeypatch):
+    is_match = pacs_index.is_match
+    monkeypatch.setattr(pacs_index, "is_match", lambda key, value: value == "" or is_match(key, value))
+    scan = create_scan(**UTF8, PatientID="ЖБ")
+    gateway.pacs.index.add_instances(change_scan(scan, **LATIN, PatientID="", PatientName="Birch^Bob"))
+    gateway.store_scans([scan])
+    assert "another Patient ID" in gateway.wait_for_deferral(scan)
+    assert gateway.pacs.find_reports(scan) == []
 
 
 def repeat_match(match):

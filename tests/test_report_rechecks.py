@@ -164,12 +164,66 @@ def test_report_of_a_moved_series_is_retracted_or_alerted(gateway, obeys_notes):
     wait_until(lambda: not list_alerts(gateway) and gateway.get_metric("misfiled_report_count") == 0, 60)
 
 
+def assert_alerted_without_a_note(gateway, scan):
+    state = wait_for_recheck(gateway, scan, lambda state: state["alert"])
+    assert (state["alert"], sorted(state["misfiled_instance_uids"])) == (
+        "image_absent",
+        list_result_uids(gateway, scan),
+    )
+    assert (state["is_orphaned"], state["rejected_instance_uids"], list_notes(gateway, scan)) == (True, [], [])
+
+
+def restart_with_frequent_rechecks(gateway):
+    gateway.cluster.kill_node("gateway0")
+    edit_file(gateway.config_file, r"(?m)^ *overlays =.*", r"\g<0>\nrecheck_interval_s = 0.5")
+    gateway.cluster.restart_node("gateway0")
+
+
+def test_briefly_absent_image_keeps_its_report(start_gateway):
+    with start_gateway() as gateway:
+        correct_during_last_store(gateway, scan := create_patient_scan())
+        submit_scan(gateway, scan)
+        assert_alerted_without_a_note(gateway, scan)
+        gateway.pacs.index.add_instances(scan)
+        restart_with_frequent_rechecks(gateway)
+        wait_until(lambda: not list_alerts(gateway), 120)
+        assert list_notes(gateway, scan) == []
+
+
+def test_study_with_a_match_for_each_location_gets_its_note(gateway, monkeypatch):
+    find_matches = gateway.pacs.index.find_matches
+    monkeypatch.setattr(gateway.pacs.index, "find_matches", lambda query: 2 * find_matches(query))
+    move_series(gateway, scan := deliver_scan(gateway))
+    wait_for_further_rechecks(gateway, scan)
+    wait_for_further_rechecks(gateway, scan)
+    assert "several_patients" not in [alert["recheck"]["alert"] for alert in list_alerts(gateway)]
+    assert_retracted_or_alerted(gateway, scan, obeys_notes=False)
+
+
+def test_note_has_the_issuer_that_the_pacs_has_supplemented(gateway):
+    scan = deliver_scan(gateway)
+    gateway.pacs.index.move_study(scan.StudyInstanceUID, IssuerOfPatientID="ARCHIVE")
+    move_series(gateway, scan)
+    assert wait_until(lambda: list_notes(gateway, scan), 60)[0].IssuerOfPatientID == "ARCHIVE"
+
+
+def test_resend_of_an_image_whose_report_the_pacs_has_lost_is_alerted_until_it_has_one(gateway):
+    scan = deliver_scan(gateway)
+    gateway.pacs.index.remove_instances(*gateway.pacs.find_reports(scan))
+    submit_scan(gateway, scan)
+    wait_for_recheck(gateway, scan, lambda state: state["alert"] == "report_missing")
+    submit_scan(gateway, scan)
+    wait_until(lambda: len(list_result_uids(gateway, scan)) == 4 and not list_alerts(gateway), 120)
+
+
 @each_kind_of_pacs
 def test_correction_between_query_and_store_is_found_directly_after_the_store(start_gateway, obeys_notes):
     with start_gateway() as gateway:
         gateway.pacs.index.obeys_rejection_notes = obeys_notes
         correct_during_last_store(gateway, scan := create_patient_scan())
         submit_scan(gateway, scan)
+        assert_alerted_without_a_note(gateway, scan)
+        restart_with_frequent_rechecks(gateway)
         assert_retracted_or_alerted(gateway, scan, obeys_notes)
 
 
@@ -422,7 +476,7 @@ def test_only_an_administrator_sees_the_uids_of_an_alert(start_gateway, browser)
         scan = create_patient_scan()
         correct_during_last_store(gateway, scan)
         submit_scan(gateway, scan)
-        assert_retracted_or_alerted(gateway, scan, obeys_notes=False)
+        assert_alerted_without_a_note(gateway, scan)
         document = gateway.send_request("/openapi.json").json
         validator = OAS30Validator({"$ref": "#/components/schemas/RecheckedReports"} | document)
         validator.validate(gateway.send_request("/v1/reports/misfiled").json)
@@ -475,6 +529,8 @@ def test_restored_spool_retracts_a_report_whose_delivery_it_has_lost(start_gatew
         shutil.rmtree(gateway.data_directory)
         shutil.copytree(tmp_path / "backup", gateway.data_directory)
         gateway.cluster.restart_node("gateway0")
+        assert_alerted_without_a_note(gateway, scan)
+        restart_with_frequent_rechecks(gateway)
         assert_retracted_or_alerted(gateway, scan, obeys_notes=False)
 
 

@@ -168,20 +168,19 @@ def test_replayed_history_sends_no_report_that_its_correction_withdrew(gateway, 
     assert deliver_reports(gateway) == []
 
 
-SAME_ANSWER = pytest.mark.xfail(strict=True, raises=OutdatedReportError, reason="C-FIND shows no note and no pixels")
-
-
 @pytest.mark.parametrize(
     ("kind", "includes_tombstones"),
     [
         ("ignored_note", False),
         ("pixels", False),
         ("obeyed_note", True),
-        pytest.param("ignored_note", True, marks=SAME_ANSWER),
-        pytest.param("pixels", True, marks=SAME_ANSWER),
+        ("ignored_note", True),
+        ("pixels", True),
     ],
 )
 def test_undeclared_snapshot_sends_no_report_that_a_later_correction_stopped(gateway, kind, includes_tombstones):
+    if includes_tombstones:
+        gateway.pacs.allow_retrieval()
     gateway.store_scans([scan := create_scan(PatientID="SAME")])
     (request,) = list_requests(gateway)
     gateway.cluster.kill_node("gateway0")
@@ -200,7 +199,7 @@ def test_undeclared_snapshot_sends_no_report_that_a_later_correction_stopped(gat
         gateway.tombstone_file.write_bytes(tombstones)
     gateway.cluster.restart_node("gateway0")
     assert [item["request_id"] for item in list_requests(gateway)] == [request["request_id"]]
-    if deliver_reports(gateway, deferred_count=int(kind == "obeyed_note")):
+    if deliver_reports(gateway, deferred_count=int(includes_tombstones)):
         raise OutdatedReportError
 
 
@@ -324,7 +323,7 @@ def test_mark_of_a_restore_reaches_a_spool_that_awaits_its_move(gateway, replica
     assert list_hold_causes(gateway) == ["restored_spool"]
 
 
-def test_tombstone_that_arrives_late_is_final_and_a_further_resend_gets_its_report(gateway, tmp_path):
+def test_late_tombstone_undoes_only_a_resend_that_it_would_have_refused(gateway, tmp_path):
     gateway.store_scans([erased := create_scan(PatientID="ERASED"), cancelled := create_scan(1, PatientID="CANCELLED")])
     upload_id = gateway.wait_for_result(gateway.submit_scan(gateway.scan, key="key").json["request_id"])["request_id"]
     backup_directory = back_up_spool(gateway)
@@ -340,7 +339,9 @@ def test_tombstone_that_arrives_late_is_final_and_a_further_resend_gets_its_repo
     other_file.rename(gateway.tombstone_file)
     gateway.cluster.restart_node("gateway0")
     end_restore(gateway)
-    assert gateway.send_request(f"/v1/requests/{upload_id}").status == 404
+    assert gateway.send_request(f"/v1/requests/{upload_id}").status == 200
+    assert "nothing matches" in gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).stderr
+    assert (deliver_reports(gateway), list_hold_causes(gateway)) == ([], ["cancelled_image"])
     assert [send_scan(gateway, scan) for scan in (erased, cancelled)] == [SKIPPED, SUCCESS]
     assert deliver_reports(gateway) == ["CANCELLED"]
 
@@ -362,11 +363,12 @@ def test_restored_spool_repeats_an_erasure_that_needed_two_commands(gateway, rep
         url, "CREATE TABLE fault (id BYTEA REFERENCES exclusions); INSERT INTO fault SELECT id FROM exclusions"
     )
     erasure = ["erase", "--patient-id", "ERASED"]
-    assert "takes effect once the spool works" in gateway.run_requests_command(*erasure, check=False).stderr
-    wait_until(lambda: not is_ready(gateway))  # The route's state is updated periodically.
+    failure = gateway.run_requests_command(*erasure, check=False)
+    assert "cannot write to the spool" in failure.stderr
+    assert "may have erased 1 requests and 1 exclusions" in failure.stdout
     query_database(url, "DROP TABLE fault")
     wait_until(lambda: is_ready(gateway))
-    assert "nothing matches" in gateway.run_requests_command(*erasure, check=False).stderr
+    assert "erased 0 requests and 1 exclusions" in gateway.run_requests_command(*erasure).stdout
     stop_gateway(gateway)
     restore_snapshot(includes_watermark=True)
     run_spool_command(gateway, "mark-restored")

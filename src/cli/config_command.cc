@@ -96,7 +96,11 @@ Status run_check(const ConfigOptions& options) {
     TWINFER_RETURN_IF_ERROR(gateway::check_deployment(gateway));
     add_priority_notices(gateway.dicom, fields);
     TWINFER_RETURN_IF_ERROR(options.connects ? add_connection_fields(gateway.dicom, options, fields) : Status());
-    TWINFER_RETURN_IF_ERROR(options.is_offline ? Status() : gateway::check_query_access(gateway.dicom));
+    TWINFER_ASSIGN_OR_RETURN(const std::string warning,
+                             options.is_offline ? std::string() : gateway::check_query_access(gateway.dicom));
+    if (!warning.empty()) {
+      fields["retrieval"] = warning;
+    }
   }
   return report_cluster(fields, node.cluster, options);
 }

@@ -98,7 +98,7 @@ void print_recheck(const Json& recheck) {
   if (!recheck.at("rejected_instance_uids").empty()) {
     fmt::print("  a rejection note lists its instances {}\n", join_uids("rejected_instance_uids"));
   }
-  if (recheck.at("alert") == "report_rejected" || recheck.at("alert") == "copy_orphaned") {
+  if (!recheck.at("alert").is_null() && recheck.at("misfiled_instance_uids").empty()) {
     fmt::print("  alert ({}): {}\n", get_text(recheck, "alert"), get_text(recheck, "alert_detail"));
   } else if (!recheck.at("alert").is_null()) {
     fmt::print("  misfiled ({}): {}; remove the instances {} in the PACS\n", get_text(recheck, "alert"),

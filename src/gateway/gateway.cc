@@ -107,7 +107,7 @@ Status Gateway::start_dicom_threads(prometheus::Registry& metrics) {
     spdlog::error("the DICOM listener stays closed, and reports stay in the spool: {}", status.get_error().message);
     return {};
   }
-  TWINFER_RETURN_IF_ERROR(delivery_service_.start_threads());
+  TWINFER_RETURN_IF_ERROR(delivery_service_.start_threads(service_, dicom_intake_));
   const std::optional<config::Address>& address = config_.dicom.listen_address;
   return address ? dicom_listener_.emplace(config_.dicom, dicom_intake_, metrics).start_listening(*address) : Status();
 }

@@ -59,6 +59,9 @@ struct DicomAttributes {
   std::string instance_number;
   std::string station_name;
   std::string device_model_name;
+  std::string content_date;
+  std::string content_time;
+  std::string lossy_compression;  // Also "01" for a file in a transfer syntax that may be lossy.
   // Of Issuer of Patient ID Qualifiers Sequence.
   std::string patient_issuer_uid;
   std::string patient_issuer_uid_type;

@@ -2,8 +2,6 @@
 
 #include <dcmtk/dcmdata/dcuid.h>
 
-#include "gateway/rendering/instance_header.h"
-#include "imaging/dicom/character_set.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::cli {
@@ -12,19 +10,6 @@ namespace {
 // An archive may first recall an old image from slower storage.
 constexpr std::chrono::seconds kPacsResponseTimeout(300);
 constexpr size_t kMaxStudyMatchCount = 100'000;
-constexpr std::array kRadiographClasses = {UID_ComputedRadiographyImageStorage,
-                                           UID_DigitalXRayImageStorageForPresentation,
-                                           UID_DigitalXRayImageStorageForProcessing, UID_SecondaryCaptureImageStorage};
-
-Status write_identifier(const char* level, const gateway::QueryKeys& keys, DcmDataset& identifier) {
-  for (const auto& [tag, value] : keys) {
-    TWINFER_RETURN_IF_ERROR(gateway::put_strings(identifier, {{tag, value}}));
-    if (!imaging::is_ascii(value)) {
-      TWINFER_RETURN_IF_ERROR(gateway::put_strings(identifier, {{DCM_SpecificCharacterSet, "ISO_IR 192"}}));
-    }
-  }
-  return gateway::put_strings(identifier, {{DCM_QueryRetrieveLevel, level}});
-}
 
 }  // namespace
 
@@ -33,7 +18,7 @@ Status PacsRetriever::start_listening() {
   const gateway::Peer& pacs = options_.pacs;
   TWINFER_ASSIGN_OR_RETURN(tls_layer_, gateway::create_tls_layer(pacs.tls, NET_REQUESTOR, pacs.address.host));
   if (!options_.move_address) {
-    storage_classes_ = {kRadiographClasses.begin(), kRadiographClasses.end()};
+    storage_classes_ = gateway::list_retrieved_classes("");
     return {};
   }
   listener_config_ = {.ae_title = options_.ae_title, .calling_ae_titles = {pacs.ae_title}, .tls = pacs.tls};
@@ -48,8 +33,7 @@ Status PacsRetriever::open_association() {
   const std::vector<const char*> services = {UID_FINDStudyRootQueryRetrieveInformationModel,
                                              options_.move_address ? UID_MOVEStudyRootQueryRetrieveInformationModel
                                                                    : UID_GETStudyRootQueryRetrieveInformationModel};
-  association_.emplace(options_.ae_title, options_.pacs,
-                       gateway::ProposedClasses{{}, services, {storage_classes_.begin(), storage_classes_.end()}},
+  association_.emplace(options_.ae_title, options_.pacs, gateway::ProposedClasses{{}, services, storage_classes_},
                        tls_layer_);
   TWINFER_RETURN_IF_ERROR(association_->open_association());
   for (const char* uid : services) {
@@ -71,24 +55,24 @@ void PacsRetriever::release_association() {
 
 Result<gateway::QueryAnswer> PacsRetriever::send_query(const char* level, const gateway::QueryKeys& keys) {
   DcmDataset query;
-  TWINFER_RETURN_IF_ERROR(write_identifier(level, keys, query));
+  TWINFER_RETURN_IF_ERROR(gateway::write_identifier(level, gateway::kUtf8CharacterSet, keys, query));
   return association_.value().send_query(query, kPacsResponseTimeout, kMaxStudyMatchCount);
 }
 
 Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
   // An association has contexts for only a few classes.
-  if (!options_.move_address && !image.sop_class_uid.empty() && !storage_classes_.contains(image.sop_class_uid)) {
-    storage_classes_ = {kRadiographClasses.begin(), kRadiographClasses.end()};
-    storage_classes_.insert(image.sop_class_uid);
+  if (!options_.move_address && !image.sop_class_uid.empty() &&
+      std::ranges::count(storage_classes_, image.sop_class_uid) == 0) {
+    storage_classes_ = gateway::list_retrieved_classes(image.sop_class_uid);
     release_association();
     TWINFER_RETURN_IF_ERROR(open_association());
   }
   DcmDataset identifier;
-  TWINFER_RETURN_IF_ERROR(write_identifier("IMAGE",
-                                           {{DCM_StudyInstanceUID, image.uids.study_instance_uid},
-                                            {DCM_SeriesInstanceUID, image.uids.series_instance_uid},
-                                            {DCM_SOPInstanceUID, image.uids.sop_instance_uid}},
-                                           identifier));
+  TWINFER_RETURN_IF_ERROR(gateway::write_identifier("IMAGE", gateway::kUtf8CharacterSet,
+                                                    {{DCM_StudyInstanceUID, image.uids.study_instance_uid},
+                                                     {DCM_SeriesInstanceUID, image.uids.series_instance_uid},
+                                                     {DCM_SOPInstanceUID, image.uids.sop_instance_uid}},
+                                                    identifier));
   std::unique_lock lock(mutex_);
   instances_.emplace();
   lock.unlock();

@@ -40,7 +40,7 @@ class PacsRetriever final : gateway::InstanceReceiver {
 
   const RetrievalOptions options_;
   std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
-  std::set<std::string> storage_classes_;  // Proposed for C-GET.
+  std::vector<std::string> storage_classes_;  // Proposed for C-GET.
   std::optional<gateway::PacsAssociation> association_;
 
   std::mutex mutex_;

@@ -12,13 +12,45 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kMaxIdentifierBytes = 256;
+constexpr size_t kAttributeTagBytes = 2;
 
 // Ignores the case and the separators, which an archive may rewrite.
 std::string compute_attribute_tag(std::string value) {
   std::erase_if(value, [](char character) { return character == ' ' || absl::ascii_ispunct(character); });
   absl::AsciiStrToUpper(&value);
   const model::Digest digest = model::compute_digest({model::view_as_bytes(value)});
-  return value.empty() ? "" : std::string(model::view_as_text(digest).substr(0, 2));
+  return value.empty() ? "" : std::string(model::view_as_text(digest).substr(0, kAttributeTagBytes));
+}
+
+// The order is that of the stored tags. Only ASCII letters and digits count, since a PACS may drop other characters.
+std::vector<std::string> list_content_values(const imaging::DicomAttributes& text) {
+  std::vector<std::string> values = {text.modality,
+                                     text.body_part,
+                                     text.view_position,
+                                     text.photometric_interpretation,
+                                     text.image_type,
+                                     text.conversion_type,
+                                     text.presentation_intent,
+                                     text.quality_control_image,
+                                     text.quality_control_subject,
+                                     text.anatomic_region,
+                                     text.view_code,
+                                     text.patient_orientation,
+                                     text.patient_position,
+                                     text.patient_posture,
+                                     text.series_description,
+                                     text.protocol_name,
+                                     text.processing_description,
+                                     text.content_date,
+                                     text.content_time.substr(0, text.content_time.find('.'))};
+  for (std::string& value : values) {
+    std::erase_if(value, std::not_fn(absl::ascii_isalnum));
+  }
+  return values;
+}
+
+std::string compute_content_tag(const std::string& value) {
+  return value.empty() ? std::string(kAttributeTagBytes, '\0') : compute_attribute_tag(value);
 }
 
 void set_scan_source(const imaging::DicomAttributes& text, wire::ImageIdentifiers& identifiers) {
@@ -72,6 +104,15 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
   identifiers.set_name_tag(compute_attribute_tag(text.patient_name));
   identifiers.set_birth_date_tag(compute_attribute_tag(text.patient_birth_date));
+  for (const std::string& value : list_content_values(text)) {
+    identifiers.mutable_content_tags()->append(compute_content_tag(value));
+  }
+  identifiers.set_exposure_time(get_exposure_time(text));
+  identifiers.set_study_date(normalize_identifier(text.study_date));
+  identifiers.set_study_time(normalize_identifier(text.study_time));
+  identifiers.set_sop_class_uid(normalize_identifier(text.sop_class_uid));
+  identifiers.set_modality(normalize_identifier(text.modality));
+  identifiers.set_is_lossy(text.lossy_compression == "01");
   identifiers.set_patient_digest("");
   // Some archives keep an ID with leading spaces apart from the one without.
   if (identifiers.patient_id().empty() || attributes.patient_id.starts_with(' ')) {
@@ -80,6 +121,48 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
         std::string(model::view_as_text(model::compute_digest({model::view_as_bytes(patient)}))));
   }
   return identifiers;
+}
+
+PatientComparison compare_patients(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
+  using enum PatientComparison;
+  const auto is_same_identifier = [](const std::string& left, const std::string& right) {
+    return left == right || list_stored_forms(left).contains(right) || list_stored_forms(right).contains(left);
+  };
+  const auto is_other_tag = [](const std::string& left, const std::string& right) {
+    return !left.empty() && !right.empty() && left != right;
+  };
+  const bool has_issuers = !first.issuer_of_patient_id().empty() && !second.issuer_of_patient_id().empty();
+  if (!is_same_identifier(first.patient_id(), second.patient_id()) ||
+      (has_issuers && !is_same_identifier(first.issuer_of_patient_id(), second.issuer_of_patient_id()))) {
+    return kDifferent;
+  }
+  if (first.patient_id().empty()) {
+    return first.patient_digest().empty() || second.patient_digest().empty() ? kUnknown
+           : first.patient_digest() == second.patient_digest()               ? kSame
+                                                                             : kDifferent;
+  }
+  const bool is_other_person = is_other_tag(first.name_tag(), second.name_tag()) &&
+                               is_other_tag(first.birth_date_tag(), second.birth_date_tag());
+  return is_other_person && !has_issuers ? kUnknown : kSame;
+}
+
+bool has_other_content(const wire::ImageIdentifiers& image, const imaging::DicomAttributes& answer) {
+  std::string_view tags = image.content_tags();
+  for (const std::string& value : list_content_values(convert_attributes_to_utf8(answer))) {
+    if (!value.empty() && !tags.empty() && !tags.starts_with(compute_content_tag(value))) {
+      return true;
+    }
+    tags.remove_prefix(std::min(kAttributeTagBytes, tags.size()));
+  }
+  return false;
+}
+
+std::string get_exposure_time(const imaging::DicomAttributes& attributes) {
+  constexpr size_t kDigitCount = 14;
+  std::string time = attributes.acquisition_time.empty() ? attributes.content_date + attributes.content_time
+                                                         : attributes.acquisition_time;
+  std::erase_if(time, std::not_fn(absl::ascii_isdigit));
+  return time.size() < kDigitCount ? "" : time.substr(0, kDigitCount);
 }
 
 // A correction may keep the study's UID, and no series may span two patients.

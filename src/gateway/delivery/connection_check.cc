@@ -57,9 +57,9 @@ Result<std::string> check_dicom_peer(const DicomConfig& dicom, const Peer& peer,
 
 }  // namespace
 
-Status check_query_access(const DicomConfig& dicom) {
+Result<std::string> check_query_access(const DicomConfig& dicom) {
   if (!dicom.source_pacs) {
-    return {};
+    return std::string();
   }
   TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
   TWINFER_ASSIGN_OR_RETURN(const TlsLayers tls_layers, create_tls_layers(dicom));
@@ -72,6 +72,7 @@ Status check_query_access(const DicomConfig& dicom) {
     return {};
   };
   const Status status = send_queries();
+  const bool offers_retrieval = client.offers_retrieval();
   client.release_association();
   if (!status.is_ok()) {
     return make_error(
@@ -80,7 +81,12 @@ Status check_query_access(const DicomConfig& dicom) {
         "or set [dicom.query]",
         status.get_error().message, dicom.ae_title);
   }
-  return {};
+  return offers_retrieval
+             ? ""
+             : fmt::format(
+                   "the PACS allows the AE title {} no Study Root C-GET, so the gateway cannot see replaced pixels, a "
+                   "rejection note that the PACS ignores, or a corrected copy that only the PACS has",
+                   dicom.ae_title);
 }
 
 Result<std::vector<ConnectionCheck>> check_connections(const DicomConfig& dicom) {

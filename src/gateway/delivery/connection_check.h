@@ -5,8 +5,8 @@
 
 namespace twinfer::gateway {
 
-// Whether the source PACS answers the queries that precede each report.
-Status check_query_access(const DicomConfig& dicom);
+// Whether the source PACS answers the queries that precede each report. Returns a warning if it allows no retrieval.
+Result<std::string> check_query_access(const DicomConfig& dicom);
 
 struct ConnectionCheck {
   std::string table_name;

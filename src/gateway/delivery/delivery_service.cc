@@ -23,15 +23,17 @@ DeliveryService::DeliveryService(const DicomConfig& config, Spool& spool, const 
 
 DeliveryService::~DeliveryService() = default;
 
-Status DeliveryService::start_threads() {
+Status DeliveryService::start_threads(RequestService& service, DicomIntake& intake) {
   if (config_.source_pacs) {
     TWINFER_ASSIGN_OR_RETURN(const TlsLayers tls_layers, create_tls_layers(config_));
-    rechecker_ =
-        std::make_unique<ReportRechecker>(config_, tls_layers, spool_, access_log_, metrics_, recheck_lag_seconds_);
+    verifier_ = std::make_unique<ImageVerifier>(config_, service, intake);
+    rechecker_ = std::make_unique<ReportRechecker>(config_, tls_layers, spool_, *verifier_, access_log_, metrics_,
+                                                   recheck_lag_seconds_);
     context_.reset(
         new DeliveryContext{config_,
                             tls_layers,
                             spool_.get_database(),
+                            *verifier_,
                             spool_.get_reports(),
                             spool_.get_statistics(),
                             access_log_,

@@ -13,8 +13,11 @@
 namespace twinfer::gateway {
 
 struct DeliveryContext;
+class DicomIntake;
+class ImageVerifier;
 class ReportRechecker;
 class ReportSender;
+class RequestService;
 class RetractionSender;
 
 // The references outlive it.
@@ -23,8 +26,8 @@ class DeliveryService {
   DeliveryService(const DicomConfig& config, Spool& spool, const AccessLog& access_log, prometheus::Registry& metrics);
   ~DeliveryService();
 
-  // Does nothing without a PACS.
-  Status start_threads();
+  // Does nothing without a PACS. The references outlive this object.
+  Status start_threads(RequestService& service, DicomIntake& intake);
   // See ReportRechecker::recheck_requests(). Returns `requests` unchanged without a PACS. Thread-safe.
   std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id);
   // See RecheckSchedule::read_max_recheck_age(). Absent without a PACS. Thread-safe.
@@ -40,6 +43,7 @@ class DeliveryService {
   prometheus::Registry& metrics_;
   prometheus::Gauge& recheck_lag_seconds_;
   PreviewCache previews_;
+  std::unique_ptr<ImageVerifier> verifier_;
   std::unique_ptr<ReportRechecker> rechecker_;
   std::unique_ptr<DeliveryContext> context_;
   std::vector<std::unique_ptr<ReportSender>> senders_;

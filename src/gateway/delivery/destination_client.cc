@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/delivery/pacs_query.h"
+#include "gateway/delivery/patient_query.h"
 #include "gateway/rendering/instance_header.h"
 
 namespace twinfer::gateway {

@@ -11,11 +11,14 @@
 
 namespace twinfer::gateway {
 
+class ImageVerifier;
+
 // Shared by all destinations.
 struct DeliveryContext {
   const DicomConfig& config;  // Has a source PACS.
   const TlsLayers tls_layers;
   SpoolDatabase& database;
+  ImageVerifier& verifier;
   ReportQueue& queue;
   StatisticsRecorder& statistics;
   const AccessLog& access_log;

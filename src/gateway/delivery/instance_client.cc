@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/delivery/destination_client.h"
+#include "gateway/delivery/patient_query.h"
 #include "gateway/rendering/report.h"
 #include "gateway/rendering/secondary_capture.h"
 
@@ -48,6 +49,9 @@ class InstanceClient final : public DestinationClient {
   // The access log has the first instance of `report`.
   Result<bool> store_instance(const ConfirmedReport& confirmed, const LeasedReport& report, DcmDataset& instance) {
     TWINFER_RETURN_IF_ERROR(adapt_instance(confirmed, instance));
+    if (confirmed.study != nullptr && destination_.name == kPacsDestination) {
+      TWINFER_RETURN_IF_ERROR(copy_supplemented_issuer(*confirmed.study, instance));
+    }
     const Result<bool> is_current =
         context_.queue.start_delivery(report, get_report_reference(report.record, report.delivery_context));
     if (!check_queue_status(is_current.is_ok() ? Status() : is_current.get_error()) || !*is_current) {

@@ -7,6 +7,7 @@
 #include <fmt/ranges.h>
 
 #include "gateway/dicom/instance_buffer.h"
+#include "gateway/rendering/report.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -84,6 +85,14 @@ const char* get_class_name(const char* sop_class_uid) {
              : dcmFindNameOfUID(sop_class_uid, sop_class_uid);
 }
 
+std::vector<std::string> list_retrieved_classes(const std::string& sop_class_uid) {
+  std::set<std::string> uids = {UID_ComputedRadiographyImageStorage, UID_DigitalXRayImageStorageForPresentation,
+                                UID_DigitalXRayImageStorageForProcessing, UID_SecondaryCaptureImageStorage,
+                                sop_class_uid};
+  uids.erase("");
+  return {uids.begin(), uids.end()};
+}
+
 PacsAssociation::PacsAssociation(std::string calling_ae_title, const Peer& peer, ProposedClasses classes,
                                  std::shared_ptr<DcmTLSTransportLayer> tls_layer)
     : calling_ae_title_(std::move(calling_ae_title)),
@@ -143,6 +152,11 @@ bool PacsAssociation::accepts_class(const char* sop_class_uid) const {
   return is_open() && ASC_findAcceptedPresentationContextID(association_, sop_class_uid) != 0;
 }
 
+const char* PacsAssociation::find_report_class() const {
+  const auto* uid = std::ranges::find_if(kReportClasses, std::bind_front(&PacsAssociation::accepts_class, this));
+  return uid == kReportClasses.end() ? nullptr : *uid;
+}
+
 Status PacsAssociation::store_instance(DcmDataset& instance, std::chrono::seconds timeout) {
   T_DIMSE_Message message = {DIMSE_C_STORE_RQ};
   T_DIMSE_C_StoreRQ& request = message.msg.CStoreRQ;
@@ -159,14 +173,6 @@ Status PacsAssociation::store_instance(DcmDataset& instance, std::chrono::second
     return make_error(ErrorCode::kUnavailable, "the PACS answered with status {:04X}", status);
   }
   return {};
-}
-
-Result<QueryMatches> PacsAssociation::find_matches(DcmDataset& query, std::chrono::seconds timeout) {
-  TWINFER_ASSIGN_OR_RETURN(QueryAnswer answer, send_query(query, timeout, kMaxMatchCount));
-  if (answer.status != STATUS_Success) {
-    return make_error(ErrorCode::kUnavailable, "the PACS answered a C-FIND with status {:04X}", answer.status);
-  }
-  return std::move(answer.matches);
 }
 
 Result<QueryAnswer> PacsAssociation::send_query(DcmDataset& query, std::chrono::seconds timeout,

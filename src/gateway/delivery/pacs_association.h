@@ -17,6 +17,9 @@ struct QueryAnswer {
 
 const char* get_class_name(const char* sop_class_uid);
 
+// ProposedClasses::received_uids for the radiographs and `sop_class_uid`, which may be empty.
+std::vector<std::string> list_retrieved_classes(const std::string& sop_class_uid);
+
 // SOP classes.
 struct ProposedClasses {
   std::vector<const char*> required_uids;  // If there are any, the peer must accept one.
@@ -36,16 +39,18 @@ class PacsAssociation {
   ~PacsAssociation();
 
   bool is_open() const { return association_ != nullptr; }
+  // For the next call of open_association().
+  void set_received_classes(std::vector<std::string> uids) { classes_.received_uids = std::move(uids); }
   Status open_association();
   // Whether the PACS has accepted this SOP class on the open association.
   bool accepts_class(const char* sop_class_uid) const;
+  // The first of kReportClasses that the peer accepts, or null.
+  const char* find_report_class() const;
   // Succeeds if the PACS has the instance. Closes the association if the PACS reads nothing for `timeout`, or has not
   // answered this instance `timeout` after its transmission.
   Status store_instance(DcmDataset& instance, std::chrono::seconds timeout);
-  // A Study Root C-FIND. Fails unless its final status is Success. Closes the association if that takes more than
-  // `timeout`, or if the matches exceed kMaxMatchCount or kMaxMatchBytes.
-  Result<QueryMatches> find_matches(DcmDataset& query, std::chrono::seconds timeout);
-  // The same for any final status.
+  // A Study Root C-FIND. Closes the association if that takes more than `timeout`, or if the matches exceed
+  // `max_match_count` or kMaxMatchBytes.
   Result<QueryAnswer> send_query(DcmDataset& query, std::chrono::seconds timeout, size_t max_match_count);
   // A Study Root C-GET and C-MOVE. They return the final status. `handle_instance` gets each file, or why it is too
   // large, and returns whether it takes it.
@@ -86,7 +91,7 @@ class PacsAssociation {
 
   const std::string calling_ae_title_;
   const Peer& peer_;
-  const ProposedClasses classes_;
+  ProposedClasses classes_;
   SocketLayer layer_;
   T_ASC_Network* network_ = nullptr;
   T_ASC_Association* association_ = nullptr;

@@ -27,14 +27,19 @@ std::vector<const char*> list_output_classes(const Destination& destination) {
 
 PacsClient::PacsClient(const DicomConfig& config, const Destination* destination, const TlsLayers& tls_layers,
                        AssociationOpener opener)
-    : opener_(std::move(opener)) {
+    : opener_(std::move(opener)),
+      retrieval_association_(config.ae_title, config.source_pacs.value().get_query_peer(),
+                             {{}, {UID_GETStudyRootQueryRetrieveInformationModel}},
+                             tls_layers.at(config.source_pacs.value().get_query_peer().table_name)) {
   const SourcePacs& pacs = config.source_pacs.value();
   const Peer& store_peer = destination != nullptr ? *destination : pacs.report_peer;
   stores_in_source_pacs_ = store_peer.table_name == pacs.report_peer.table_name;
   const bool has_one_peer = stores_in_source_pacs_ && !pacs.query_peer;
   if (!has_one_peer) {
     const Peer& peer = pacs.get_query_peer();
-    query_association_.emplace(config.ae_title, peer, ProposedClasses{{UID_FINDStudyRootQueryRetrieveInformationModel}},
+    query_association_.emplace(config.ae_title, peer,
+                               ProposedClasses{{UID_FINDStudyRootQueryRetrieveInformationModel},
+                                               {UID_GETStudyRootQueryRetrieveInformationModel}},
                                tls_layers.at(peer.table_name));
   }
   if (destination != nullptr && destination->kind == DestinationKind::kHl7Messages) {
@@ -49,17 +54,13 @@ PacsClient::PacsClient(const DicomConfig& config, const Destination* destination
   }
   if (has_one_peer) {
     classes.optional_uids.push_back(UID_FINDStudyRootQueryRetrieveInformationModel);
+    classes.optional_uids.push_back(UID_GETStudyRootQueryRetrieveInformationModel);
   }
   store_association_.emplace(config.ae_title, store_peer, std::move(classes), tls_layers.at(store_peer.table_name));
 }
 
 Status PacsClient::open_association() {
   return stores_in_source_pacs_ ? opener_(store_association_.value()) : store_association_.value().open_association();
-}
-
-const char* PacsClient::find_report_class() const {
-  const auto* uid = std::ranges::find_if(kReportClasses, std::bind_front(&PacsClient::accepts_class, this));
-  return uid == kReportClasses.end() ? nullptr : *uid;
 }
 
 Status PacsClient::store_instance(DcmDataset& instance, std::chrono::seconds timeout) {
@@ -70,11 +71,58 @@ Status PacsClient::store_instance(DcmDataset& instance, std::chrono::seconds tim
   return status;
 }
 
-Result<QueryMatches> PacsClient::find_matches(DcmDataset& query, std::chrono::seconds timeout) {
+Result<QueryAnswer> PacsClient::send_query(DcmDataset& query, std::chrono::seconds timeout, size_t max_match_count) {
   if (query_association_ && !query_association_->is_open()) {
     TWINFER_RETURN_IF_ERROR(opener_(*query_association_));
   }
-  return (query_association_ ? *query_association_ : store_association_.value()).find_matches(query, timeout);
+  return get_query_association().send_query(query, timeout, max_match_count);
+}
+
+Result<bool> PacsClient::retrieve_instances(DcmDataset& identifier, std::vector<std::string> sop_class_uids,
+                                            std::chrono::seconds timeout,
+                                            const std::function<void(std::string)>& handle_file) {
+  if (!offers_retrieval()) {
+    return false;
+  }
+  get_query_association().release_association();
+  retrieval_association_.set_received_classes(std::move(sop_class_uids));
+  Status status = attempt_retrieval(identifier, timeout, handle_file);
+  // Orthanc refuses by an abort. Unlike a failure of the PACS or the network, that repeats on a new association.
+  if (!status.is_ok() && status.get_error().code == ErrorCode::kDataLoss) {
+    status = attempt_retrieval(identifier, timeout, handle_file);
+  }
+  TWINFER_RETURN_IF_ERROR(opener_(get_query_association()));
+  if (!status.is_ok() && status.get_error().code == ErrorCode::kUnavailable) {
+    return status.get_error();
+  }
+  return status.is_ok();
+}
+
+Status PacsClient::attempt_retrieval(DcmDataset& identifier, std::chrono::seconds timeout,
+                                     const std::function<void(std::string)>& handle_file) {
+  TWINFER_RETURN_IF_ERROR(opener_(retrieval_association_));
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  bool has_file = false;
+  const auto handle_instance = [&](Result<std::string> file) {
+    if (file.is_ok()) {
+      has_file = true;
+      handle_file(*std::move(file));
+    }
+    return true;
+  };
+  const Result<Uint16> status = retrieval_association_.accepts_class(UID_GETStudyRootQueryRetrieveInformationModel)
+                                    ? retrieval_association_.get_instances(identifier, timeout, handle_instance)
+                                    : Result<Uint16>(STATUS_GET_Refused_SOPClassNotSupported);
+  if (!status.is_ok()) {
+    const bool may_be_refusal = !has_file && std::chrono::steady_clock::now() < deadline;
+    return may_be_refusal ? Error{ErrorCode::kDataLoss, status.get_error().message} : status.get_error();
+  }
+  retrieval_association_.release_association();
+  // A702 is also the status of a PACS that has no context for the instance.
+  const bool is_temporary = (*status & 0xff00) == 0xa700 && *status != STATUS_GET_Refused_OutOfResourcesSubOperations;
+  return has_file && !is_temporary ? Status()
+                                   : make_error(is_temporary ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+                                                "the PACS answered a C-GET with status {:04X}", *status);
 }
 
 void PacsClient::release_association() {
@@ -86,6 +134,7 @@ void PacsClient::release_association() {
 }
 
 void PacsClient::cancel_transfers() {
+  retrieval_association_.cancel_transfers();
   for (std::optional<PacsAssociation>* association : {&store_association_, &query_association_}) {
     if (*association) {
       (*association)->cancel_transfers();

@@ -1,6 +1,8 @@
-// Stores instances at one destination, and sends queries to the source PACS. If those are the same peer, it uses one
-// association.
+// Stores instances at one destination, and sends queries and retrievals to the source PACS. If those are the same peer,
+// it uses one association at a time.
 #pragma once
+
+#include <dcmtk/dcmdata/dcuid.h>
 
 #include <functional>
 
@@ -29,20 +31,37 @@ class PacsClient {
   bool accepts_class(const char* sop_class_uid) const {
     return store_association_ && store_association_->accepts_class(sop_class_uid);
   }
-  // The first of kReportClasses that the peer accepts, or null.
-  const char* find_report_class() const;
+  const char* find_report_class() const {
+    return store_association_ ? store_association_->find_report_class() : nullptr;
+  }
   Status store_instance(DcmDataset& instance, std::chrono::seconds timeout);
   // Opens a separate association for queries on demand.
-  Result<QueryMatches> find_matches(DcmDataset& query, std::chrono::seconds timeout);
+  Result<QueryAnswer> send_query(DcmDataset& query, std::chrono::seconds timeout, size_t max_match_count);
+  // Whether the association of the last query has accepted Study Root C-GET.
+  bool offers_retrieval() {
+    return get_query_association().accepts_class(UID_GETStudyRootQueryRetrieveInformationModel);
+  }
+  // A C-GET for instances of `sop_class_uids`. False if the PACS allows none. Its association replaces the one for
+  // queries until it ends, since the PACS may allow only one.
+  Result<bool> retrieve_instances(DcmDataset& identifier, std::vector<std::string> sop_class_uids,
+                                  std::chrono::seconds timeout, const std::function<void(std::string)>& handle_file);
   // Releases every open association.
   void release_association();
   void cancel_transfers();
 
  private:
+  PacsAssociation& get_query_association() {
+    return query_association_ ? *query_association_ : store_association_.value();
+  }
+  // kPermissionDenied if the PACS has refused, and kDataLoss if it has ended the association, which may mean the same.
+  Status attempt_retrieval(DcmDataset& identifier, std::chrono::seconds timeout,
+                           const std::function<void(std::string)>& handle_file);
+
   const AssociationOpener opener_;
   bool stores_in_source_pacs_ = false;
   std::optional<PacsAssociation> store_association_;
   std::optional<PacsAssociation> query_association_;
+  PacsAssociation retrieval_association_;
 };
 
 // The SOP classes that can hold the outputs of a DICOM destination.

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "gateway/delivery/report_recheck.h"
+#include "gateway/rendering/report.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -21,6 +22,31 @@ constexpr Duration kMaxReportNegotiationDelay = 250ms;
 // Bounds the wait for a cancelled association, whose thread may be resolving a name or waiting for the spool.
 constexpr Duration kCancellationTimeout = 1s;
 
+constexpr Duration kMaxAbsenceTolerance = 5min;
+
+std::map<std::string, PacsAssociation> create_copy_associations(const DicomConfig& config,
+                                                                const TlsLayers& tls_layers) {
+  ProposedClasses classes = {{}, {kReportClasses.begin(), kReportClasses.end()}};
+  classes.optional_uids.push_back(UID_KeyObjectSelectionDocumentStorage);
+  std::map<std::string, PacsAssociation> associations;
+  for (const Destination& destination : config.destinations) {
+    if (destination.kind == DestinationKind::kImageInstances && destination.name != kPacsDestination) {
+      associations.try_emplace(destination.name, config.ae_title, destination, classes,
+                               tls_layers.at(destination.table_name));
+    }
+  }
+  return associations;
+}
+
+// A cancellation or a drop has ended a report for good.
+bool needs_resubmission(const wire::SpooledRequest& stored) {
+  const wire::RecheckState& state = stored.recheck();
+  return (state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED ||
+          state.alert() == wire::RecheckState::ALERT_REPORT_MISSING) &&
+         !state.is_orphaned() && state.error_message().empty() &&
+         stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED;
+}
+
 const char* get_recheck_outcome_name(const wire::RecheckState& state) {
   return !state.error_message().empty()                    ? "failed"
          : state.alert() != wire::RecheckState::ALERT_NONE ? "misfiled"
@@ -30,12 +56,14 @@ const char* get_recheck_outcome_name(const wire::RecheckState& state) {
 
 }  // namespace
 
-ReportRechecker::ReportRechecker(const DicomConfig& config, TlsLayers tls_layers, Spool& spool,
+ReportRechecker::ReportRechecker(const DicomConfig& config, TlsLayers tls_layers, Spool& spool, ImageVerifier& verifier,
                                  const AccessLog& access_log, prometheus::Registry& metrics,
                                  prometheus::Gauge& lag_seconds)
     : config_(config),
       tls_layers_(std::move(tls_layers)),
       database_(spool.get_database()),
+      verifier_(verifier),
+      copy_associations_(create_copy_associations(config, tls_layers_)),
       schedule_(database_, spool.get_options().gateway_name, config.source_pacs.value().recheck_interval),
       access_log_(access_log),
       lag_seconds_(lag_seconds),
@@ -47,6 +75,9 @@ ReportRechecker::~ReportRechecker() {
   is_stopping_ = is_client_cancelled_ = true;
   if (client_) {
     client_->cancel_transfers();
+  }
+  for (auto& [destination, association] : copy_associations_) {
+    association.cancel_transfers();
   }
   changed_.notify_all();
 }
@@ -133,8 +164,10 @@ void ReportRechecker::run_job_step(Job& job) {
   Status status;
   if (job.done_count < job.requests.size()) {
     RecheckedRequest request = job.requests[job.done_count];
+    const bool is_erased = job.done_count < job.erased_count;
     lock.unlock();
-    status = recheck_request(request);
+    std::vector<std::string> related_ids;
+    status = recheck_request(request, is_erased, related_ids);
     lock.lock();
     if (status.is_ok()) {
       job.requests[job.done_count++] = std::move(request);
@@ -183,7 +216,7 @@ Result<bool> ReportRechecker::run_batch() {
   while (status.is_ok() && done_count < batch.entries.size() && std::chrono::steady_clock::now() < deadline &&
          (done_count == 0 || !has_job())) {
     std::optional<RecheckedRequest>& request = batch.entries[done_count].request;
-    status = request ? recheck_request(*request) : Status();
+    status = request ? recheck_with_related_requests(*request) : Status();
     done_count += size_t(status.is_ok());
     // The request is now marked as unchecked, so the cursor passes it.
     if (status.is_ok() && request && !request->stored.recheck().error_message().empty()) {
@@ -195,18 +228,45 @@ Result<bool> ReportRechecker::run_batch() {
   return true;
 }
 
-Status ReportRechecker::recheck_request(RecheckedRequest& request) {
+Status ReportRechecker::recheck_with_related_requests(RecheckedRequest& request) {
+  std::vector<std::string> ids;
+  TWINFER_RETURN_IF_ERROR(recheck_request(request, /*is_erased=*/false, ids));
+  if (needs_resubmission(request.stored)) {  // The alert stays until a later recheck finds the new request.
+    if (const Status status = verifier_.resubmit_image(*client_, request, kRecheckResponseTimeout); !status.is_ok()) {
+      spdlog::warn("cannot submit the image of request {} again: {}", request.id.to_hex(), status.get_error().message);
+    }
+  }
+  ids.insert(ids.end(), request.stored.sent_predecessor_ids().begin(), request.stored.sent_predecessor_ids().end());
+  if (ids.empty()) {
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> related_requests, read_rechecked_requests(database_, ids));
+  for (RecheckedRequest& related : related_requests) {
+    TWINFER_RETURN_IF_ERROR(needs_recheck(related.stored) ? recheck_request(related, /*is_erased=*/false, ids)
+                                                          : Status());
+  }
+  return {};
+}
+
+Status ReportRechecker::recheck_request(RecheckedRequest& request, bool is_erased,
+                                        std::vector<std::string>& related_ids) {
   TWINFER_RETURN_IF_ERROR(open_client());
   const wire::RecheckState::Alert previous_alert = request.stored.recheck().alert();
   // The alert precedes the note, so that a crash loses neither.
-  const auto prepare_note = [&](const wire::RecheckState& state) -> Status {
+  const auto prepare_note = [&](const wire::RecheckState& state, const std::string& name) -> Status {
     TWINFER_RETURN_IF_ERROR(store_recheck_state(database_, request, state, /*withdraws_report=*/true));
-    const Peer& destination = config_.source_pacs.value().report_peer;
+    const Peer& destination = name == kPacsDestination
+                                  ? config_.source_pacs.value().report_peer
+                                  : *std::ranges::find(config_.destinations, name, &Destination::name);
     access_log_.record_event({"dicom", destination.ae_title, destination.address.host},
                              {"retract_report", {request.id}});
     return {};
   };
-  const Result<wire::RecheckState> result = recheck_report(*client_, request, prepare_note);
+  const Duration tolerance = std::min(kMaxAbsenceTolerance, config_.source_pacs.value().recheck_interval);
+  RecheckContext context = {
+      *client_, verifier_, copy_associations_, database_.get_time(), is_erased ? Duration() : tolerance, prepare_note};
+  const Result<wire::RecheckState> result = recheck_report(context, request);
+  related_ids = std::move(context.copy_ids);
   wire::RecheckState state = result.is_ok() ? *result : request.stored.recheck();
   if (!result.is_ok()) {
     const std::scoped_lock lock(mutex_);
@@ -219,7 +279,9 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request) {
   if (state.alert() != wire::RecheckState::ALERT_NONE && state.alert() != previous_alert) {
     spdlog::error("the report of request {} needs an administrator: {}", request.id.to_hex(), state.alert_detail());
   }
-  return store_recheck_state(database_, request, std::move(state));
+  const bool withdraws_report = !request.stored.is_withdrawn() &&
+                                (state.is_retracted() || state.alert() == wire::RecheckState::ALERT_REPORT_MISSING);
+  return store_recheck_state(database_, request, std::move(state), withdraws_report);
 }
 
 Status ReportRechecker::open_client() {

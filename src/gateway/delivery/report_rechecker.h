@@ -10,7 +10,7 @@
 
 #include "gateway/core/access_log.h"
 #include "gateway/core/outcome_counter.h"
-#include "gateway/delivery/pacs_client.h"
+#include "gateway/delivery/image_verifier.h"
 #include "gateway/spool/recheck_schedule.h"
 #include "gateway/spool/spool.h"
 
@@ -20,8 +20,8 @@ namespace twinfer::gateway {
 class ReportRechecker {
  public:
   // Starts the thread. `config` has a source PACS. The references outlive this object.
-  ReportRechecker(const DicomConfig& config, TlsLayers tls_layers, Spool& spool, const AccessLog& access_log,
-                  prometheus::Registry& metrics, prometheus::Gauge& lag_seconds);
+  ReportRechecker(const DicomConfig& config, TlsLayers tls_layers, Spool& spool, ImageVerifier& verifier,
+                  const AccessLog& access_log, prometheus::Registry& metrics, prometheus::Gauge& lag_seconds);
   ~ReportRechecker();
 
   // Rechecks `requests` before any scheduled one, also if the spool no longer has them, and returns them with their new
@@ -38,7 +38,8 @@ class ReportRechecker {
  private:
   struct Job {
     std::vector<RecheckedRequest> requests;
-    std::string patient_id;  // Cleared when the requests of its studies are appended.
+    std::string patient_id;                 // Cleared when the requests of its studies are appended.
+    size_t erased_count = requests.size();  // The first ones.
     size_t done_count = 0;
     std::optional<std::string> error_message;  // Ends the job.
 
@@ -51,13 +52,18 @@ class ReportRechecker {
   // Returns whether a batch was due.
   Result<bool> run_batch();
   // Succeeds if the request's new state is stored, which may be the error of a query.
-  Status recheck_request(RecheckedRequest& request);
+  // `is_erased`: no later recheck follows, so an absent image is final.
+  Status recheck_request(RecheckedRequest& request, bool is_erased, std::vector<std::string>& related_ids);
+  // Also rechecks the request's predecessors and the copies of its exposure, whose states follow from its own.
+  Status recheck_with_related_requests(RecheckedRequest& request);
   Status open_client();
   void close_client();
 
   const DicomConfig& config_;
   const TlsLayers tls_layers_;
   SpoolDatabase& database_;
+  ImageVerifier& verifier_;
+  std::map<std::string, PacsAssociation> copy_associations_;  // See RecheckContext.
   RecheckSchedule schedule_;
   const AccessLog& access_log_;
   prometheus::Gauge& lag_seconds_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/delivery/hl7_client.h"
+#include "gateway/delivery/image_verifier.h"
 #include "gateway/intake/telemetry.h"
 #include "gateway/rendering/instance_header.h"
 
@@ -39,6 +40,7 @@ ReportSender::ReportSender(DeliveryContext& context, const Destination& destinat
     : destination_(destination),
       max_association_count_(destination.max_connection_count),
       unverified_alert_delay_(context.config.source_pacs.value().unverified_alert_delay),
+      verifier_(context.verifier),
       queue_(context.queue),
       statistics_(context.statistics),
       report_seconds_(prometheus::BuildHistogram()
@@ -209,13 +211,12 @@ Status ReportSender::deliver_report(DestinationClient& client, const LeasedRepor
   const Result<ReportSubject> subject = parse_subject(report.record, report.delivery_context);
   std::unique_ptr<DcmDataset> study;
   if (subject.is_ok() && !report.skips_query) {
-    ImageVerdict verdict =
-        verify_image(client.get_pacs_client(), subject->source, report.record.version->manifest.eligibility.views,
-                     get_response_timeout(report));
+    ImageVerdict verdict = verifier_.verify_report(client.get_pacs_client(), report.record.id, subject->source,
+                                                   get_response_timeout(report));
     if (verdict.state != ImageState::kPresent) {
       return defer_report(report, verdict);
     }
-    study = std::move(verdict.studies.front());
+    study = std::move(verdict.study);
   }
   const Result<bool> is_delivered =
       subject.is_ok() ? client.send_result({report, subject->source, study.get(), get_response_timeout(report)})

@@ -17,7 +17,7 @@
 #include <thread>
 
 #include "gateway/delivery/destination_client.h"
-#include "gateway/delivery/pacs_query.h"
+#include "gateway/delivery/patient_query.h"
 
 namespace twinfer::gateway {
 
@@ -55,6 +55,7 @@ class ReportSender {
   const Destination& destination_;
   const size_t max_association_count_;
   const Duration unverified_alert_delay_;
+  ImageVerifier& verifier_;
   ReportQueue& queue_;
   StatisticsRecorder& statistics_;
   prometheus::Family<prometheus::Histogram>& report_seconds_;

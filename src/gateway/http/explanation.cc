@@ -214,10 +214,12 @@ Json explain_exclusions(const SearchResult& matches) {
 
 Json describe_recheck(const wire::RecheckState& state) {
   const auto convert_uids = [](const auto& uids) { return std::vector<std::string>(uids.begin(), uids.end()); };
-  const char* alert = state.alert() == wire::RecheckState::ALERT_IMAGE_ABSENT      ? "image_absent"
-                      : state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED ? "report_rejected"
-                      : state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED   ? "copy_orphaned"
-                                                                                   : "several_patients";
+  const char* alert = state.alert() == wire::RecheckState::ALERT_IMAGE_ABSENT         ? "image_absent"
+                      : state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED    ? "report_rejected"
+                      : state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED      ? "copy_orphaned"
+                      : state.alert() == wire::RecheckState::ALERT_DUPLICATE_EXPOSURE ? "duplicate_exposure"
+                      : state.alert() == wire::RecheckState::ALERT_REPORT_MISSING     ? "report_missing"
+                                                                                      : "several_patients";
   return {{"is_orphaned", state.is_orphaned()},
           {"alert", state.alert() == wire::RecheckState::ALERT_NONE ? Json() : Json(alert)},
           {"alert_detail", state.alert_detail()},

@@ -23,13 +23,6 @@ ptrdiff_t get_rank(const StoreOutcome& outcome) {
   return std::ranges::find(kOrder, outcome.status) - kOrder.begin();
 }
 
-// IHE IOCM's titles "Rejected for Patient Safety Reasons" and "Incorrect Modality Worklist Entry". Such a note is in
-// the study of the images that it rejects. A gateway's own note rejects no image.
-bool is_wrong_patient_note(const DicomAttributes& attributes) {
-  const std::string code = attributes.document_title.substr(0, attributes.document_title.find('\\'));
-  return (code == "113037" || code == "113038") && !is_own_rejection_note(attributes);
-}
-
 // A PACS may forward the gateway's own results, also for a model that accepts every image.
 Status check_is_not_result(const DicomAttributes& attributes) {
   using enum imaging::IneligibilityCause;

@@ -62,8 +62,9 @@ Result<std::unique_ptr<DcmDataset>> build_rejection_note(const imaging::DicomAtt
   return dataset;
 }
 
-bool is_own_rejection_note(const imaging::DicomAttributes& attributes) {
-  return attributes.series_description == kNoteSeriesDescription;
+bool is_wrong_patient_note(const imaging::DicomAttributes& attributes) {
+  const std::string code = attributes.document_title.substr(0, attributes.document_title.find('\\'));
+  return (code == "113037" || code == "113038") && attributes.series_description != kNoteSeriesDescription;
 }
 
 }  // namespace twinfer::gateway

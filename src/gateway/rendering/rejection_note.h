@@ -11,7 +11,9 @@ namespace twinfer::gateway {
 // the patient's and the study's attributes. The note's UIDs depend only on `instances`.
 Result<std::unique_ptr<DcmDataset>> build_rejection_note(const imaging::DicomAttributes& study,
                                                          std::span<const ResultInstance> instances, WallTime time);
-// Also after a PACS has given the note other UIDs.
-bool is_own_rejection_note(const imaging::DicomAttributes& attributes);
+// IHE IOCM's titles "Rejected for Patient Safety Reasons" and "Incorrect Modality Worklist Entry". Such a note is in
+// the study of the images that it rejects. A gateway's own note rejects no image, also after a PACS has given it other
+// UIDs.
+bool is_wrong_patient_note(const imaging::DicomAttributes& attributes);
 
 }  // namespace twinfer::gateway

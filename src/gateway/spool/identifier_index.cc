@@ -5,9 +5,16 @@
 namespace twinfer::gateway {
 
 bool has_mark(const wire::RecheckState& state, RecheckMark mark) {
-  return mark == RecheckMark::kOrphaned   ? state.is_orphaned()
-         : mark == RecheckMark::kMisfiled ? state.alert() != wire::RecheckState::ALERT_NONE
-                                          : !state.error_message().empty();
+  return mark == RecheckMark::kOrphaned    ? state.is_orphaned()
+         : mark == RecheckMark::kMisfiled  ? state.alert() != wire::RecheckState::ALERT_NONE
+         : mark == RecheckMark::kUnchecked ? !state.error_message().empty()
+                                           : state.is_report_check_due();
+}
+
+std::string get_exposure_key(const wire::SpooledRequest& stored) {
+  const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  const bool has_key = !stored.instance_digest().empty() && !image.is_anonymized() && !image.exposure_time().empty();
+  return has_key ? image.exposure_time() + stored.input_checksum() : "";
 }
 
 std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
@@ -41,6 +48,7 @@ void index_request(Transaction& transaction, const std::string& id, const wire::
   if (!stored.instance_digest().empty() && !stored.origin().identifiers().is_anonymized()) {
     index_value(transaction, id, IdentifierKind::kInputChecksum, stored.input_checksum());
   }
+  index_value(transaction, id, IdentifierKind::kExposure, get_exposure_key(stored));
   update_recheck_marks(transaction, id, {}, stored.recheck());
   for (const wire::Delivery& delivery : stored.deliveries()) {
     index_value(transaction, id, IdentifierKind::kRetraction,
@@ -50,7 +58,8 @@ void index_request(Transaction& transaction, const std::string& id, const wire::
 
 void update_recheck_marks(Transaction& transaction, const std::string& id, const wire::RecheckState& previous_state,
                           const wire::RecheckState& state) {
-  for (const RecheckMark mark : {RecheckMark::kOrphaned, RecheckMark::kMisfiled, RecheckMark::kUnchecked}) {
+  for (const RecheckMark mark :
+       {RecheckMark::kOrphaned, RecheckMark::kMisfiled, RecheckMark::kUnchecked, RecheckMark::kReportCheckDue}) {
     if (has_mark(state, mark) && !has_mark(previous_state, mark)) {
       index_value(transaction, id, IdentifierKind::kRecheckMark, std::to_string(int(mark)));
     } else if (!has_mark(state, mark) && has_mark(previous_state, mark)) {

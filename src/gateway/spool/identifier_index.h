@@ -13,17 +13,22 @@ enum class IdentifierKind : uint8_t {
   kRequestId = 3,
   kRejectedInstance = 6,  // Of the exclusion of a rejection note, before format 6.
   kRecheckMark = 7,
-  kRetraction = 24,   // By destination. See retraction_queue.h.
-  kInputChecksum = 8  // Of a DICOM request that is not anonymised.
+  kRetraction = 24,    // By destination. See retraction_queue.h.
+  kInputChecksum = 8,  // Of a DICOM request that is not anonymised.
+  kExposure = 220      // Likewise. See get_exposure_key().
 };
 
 // The values are part of the stored digests. See recheck_state.h.
 enum class RecheckMark : uint8_t {
-  kOrphaned = 0,  // The PACS lacks the image under the request's study and patient.
-  kMisfiled = 1,  // The state has an alert.
-  kUnchecked = 2  // The last recheck has failed.
+  kOrphaned = 0,       // The PACS lacks the image under the request's study and patient.
+  kMisfiled = 1,       // The state has an alert.
+  kUnchecked = 2,      // The last recheck has failed.
+  kReportCheckDue = 3  // See wire::RecheckState::is_report_check_due.
 };
 bool has_mark(const wire::RecheckState& state, RecheckMark mark);
+
+// Equal for the requests with one input and exposure time. Empty if the image has no such time, or is anonymised.
+std::string get_exposure_key(const wire::SpooledRequest& stored);
 
 // The key of a row.
 std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value);

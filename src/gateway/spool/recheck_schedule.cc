@@ -12,7 +12,7 @@ constexpr std::string_view kScheduleKind = "recheck schedule";
 constexpr uint64_t kRecheckBatchSize = 32;
 constexpr int kAllRequestsPassIndex = 3;
 
-enum class PassKind : uint8_t { kAge, kAllRequests, kSentReports, kMisfiled, kUnchecked };
+enum class PassKind : uint8_t { kAge, kAllRequests, kSentReports, kMisfiled, kUnchecked, kResent };
 
 struct RecheckPass {
   PassKind kind = PassKind::kAge;
@@ -29,7 +29,8 @@ std::vector<RecheckPass> list_passes(Duration interval) {
           {kAllRequests, limit_period(interval)},
           {kSentReports, limit_period(1h)},
           {kMisfiled, limit_period(5min)},
-          {kUnchecked, limit_period(5min)}};
+          {kUnchecked, limit_period(5min)},
+          {kResent, limit_period(5min)}};
 }
 
 wire::RecheckSchedule load_schedule(Transaction& transaction) {
@@ -75,7 +76,9 @@ void send_pass_query(Transaction& transaction, const RecheckPass& pass, const Re
                            "SELECT DISTINCT request_id FROM reports WHERE request_id > ?1 ORDER BY request_id LIMIT ?2",
                            {after_id, kRecheckBatchSize});
   } else {
-    const RecheckMark mark = pass.kind == PassKind::kMisfiled ? RecheckMark::kMisfiled : RecheckMark::kUnchecked;
+    const RecheckMark mark = pass.kind == PassKind::kMisfiled    ? RecheckMark::kMisfiled
+                             : pass.kind == PassKind::kUnchecked ? RecheckMark::kUnchecked
+                                                                 : RecheckMark::kReportCheckDue;
     transaction.send_query(rows, "SELECT id FROM identifiers WHERE digest = ?1 AND id > ?2 ORDER BY id LIMIT ?3",
                            {compute_mark_digest(transaction, mark), after_id, kRecheckBatchSize});
   }

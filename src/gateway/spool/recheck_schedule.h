@@ -2,8 +2,8 @@
 //
 // The schedule is one document with a cursor for each pass, so it stores nothing per request:
 // - Three passes follow the column `retention_start_us`, which is when a report left the queue, at fixed ages.
-// - Four sweeps cycle through the request ids, which are uniform, so that each spreads its work over its period: all
-//   requests, the undelivered reports that may have been sent, the misfiled ones, and the unchecked ones.
+// - Five sweeps cycle through the request ids, which are uniform, so that each spreads its work over its period: all
+//   requests, the undelivered reports that may have been sent, the misfiled, the unchecked and the resent ones.
 // A cursor advances only after its rechecks are stored. A restore or a move starts the schedule again, with every sweep
 // due at once. A recheck can be repeated, so the lease only saves work among several gateways.
 #pragma once

@@ -1,5 +1,6 @@
 #include "gateway/spool/recheck_state.h"
 
+#include "gateway/core/image_identifiers.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
 
@@ -9,6 +10,7 @@ namespace {
 // Bound the time for which one transaction delays the others.
 constexpr size_t kMarkedRecordBatchSize = 32;
 constexpr size_t kMarkedIdBatchSize = 1024;
+constexpr size_t kMaxExposureCopyCount = 64;
 
 std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark mark, const std::string& after_id,
                                          size_t max_count) {
@@ -18,10 +20,23 @@ std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark m
 // An acknowledgement covers one absence of the image, so it ends when the PACS has the image again.
 void apply_acknowledgement(wire::SpooledRequest& stored, wire::RecheckState& state) {
   stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() && state.is_orphaned());
-  if (stored.is_copy_alert_acknowledged() && state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED) {
+  if ((stored.is_copy_alert_acknowledged() && state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED) ||
+      (state.is_duplicate_acknowledged() && state.alert() == wire::RecheckState::ALERT_DUPLICATE_EXPOSURE)) {
     state.clear_alert();
     state.clear_alert_detail();
   }
+}
+
+// Also those that need no recheck.
+std::vector<RecheckedRequest> load_undamaged_requests(Transaction& transaction, std::span<const std::string> ids) {
+  std::vector<RecheckedRequest> requests;
+  for (const RequestRow& row : load_rows(transaction, ids)) {
+    if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
+      requests.push_back({*id, copy_without_result(transaction, row), may_lack_transmissions(transaction, row),
+                          transaction.read_version(row.stored->version_id()), row.event_number});
+    }
+  }
+  return requests;
 }
 
 }  // namespace
@@ -43,19 +58,46 @@ std::vector<std::string> list_copy_destinations(const RecheckedRequest& request)
 }
 
 std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, std::span<const std::string> ids) {
-  std::vector<RecheckedRequest> requests;
-  for (const RequestRow& row : load_rows(transaction, ids)) {
-    if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
-      wire::SpooledRequest stored = copy_without_result(transaction, row);
-      if (needs_recheck(stored)) {
-        requests.push_back({*id, std::move(stored), may_lack_transmissions(transaction, row)});
-        if (const auto version = transaction.read_version(row.stored->version_id())) {
-          requests.back().views = version->manifest.eligibility.views;
-        }
-      }
-    }
-  }
+  std::vector<RecheckedRequest> requests = load_undamaged_requests(transaction, ids);
+  std::erase_if(requests, [](const RecheckedRequest& request) { return !needs_recheck(request.stored); });
   return requests;
+}
+
+Result<std::vector<RecheckedRequest>> read_rechecked_requests(SpoolDatabase& database,
+                                                              std::span<const std::string> ids) {
+  return database.run_read([&](Transaction& transaction) -> Result<std::vector<RecheckedRequest>> {
+    return load_undamaged_requests(transaction, ids);
+  });
+}
+
+Result<std::vector<RecheckedRequest>> load_exposure_copies(SpoolDatabase& database, const RecheckedRequest& request) {
+  const std::string key = get_exposure_key(request.stored);
+  if (key.empty()) {
+    return std::vector<RecheckedRequest>();
+  }
+  return database.run_read([&](Transaction& transaction) -> Result<std::vector<RecheckedRequest>> {
+    std::vector<std::string> ids =
+        list_indexed_ids(transaction, IdentifierKind::kExposure, key, "", kMaxExposureCopyCount);
+    std::erase(ids, request.id.to_bytes());
+    std::vector<RecheckedRequest> copies = load_undamaged_requests(transaction, ids);
+    const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+    std::erase_if(copies, [&](const RecheckedRequest& copy) {
+      const wire::ImageIdentifiers& other = copy.stored.origin().identifiers();
+      return other.study_instance_uid() == image.study_instance_uid() ||
+             compare_patients(image, other) == PatientComparison::kSame;
+    });
+    return copies;
+  });
+}
+
+Status mark_contradicted(SpoolDatabase& database, RequestId id) {
+  return database.run_concurrent({}, [&](Transaction& transaction) {
+    if (std::optional<RequestRow> row = lock_row(transaction, id.to_bytes()); row && row->stored) {
+      row->stored->set_is_contradicted(true);
+      save_row(transaction, *row);
+    }
+    return Status();
+  });
 }
 
 Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& database, const std::string& study_uid) {
@@ -74,7 +116,8 @@ Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& databas
 
 Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, wire::RecheckState state,
                            bool withdraws_report) {
-  const bool is_checked_soon = has_mark(state, RecheckMark::kMisfiled) || has_mark(state, RecheckMark::kUnchecked);
+  const bool is_checked_soon =
+      withdraws_report || has_mark(state, RecheckMark::kMisfiled) || has_mark(state, RecheckMark::kUnchecked);
   if (!is_checked_soon && state.SerializeAsString() == request.stored.recheck().SerializeAsString()) {
     return {};
   }
@@ -84,6 +127,13 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
     if (row && row->stored &&
         (is_checked_soon || row->stored->recheck().revision() == request.stored.recheck().revision())) {
       wire::SpooledRequest& stored = *row->stored;
+      state.set_is_duplicate_acknowledged(state.is_duplicate_acknowledged() ||
+                                          (stored.recheck().is_duplicate_acknowledged() &&
+                                           state.alert() == wire::RecheckState::ALERT_DUPLICATE_EXPOSURE));
+      if (stored.recheck().revision() != request.stored.recheck().revision()) {
+        state.set_is_retracted(state.is_retracted() || stored.recheck().is_retracted());
+        state.set_is_report_check_due(state.is_report_check_due() || stored.recheck().is_report_check_due());
+      }
       apply_acknowledgement(stored, state);
       state.set_revision(stored.recheck().revision() + 1);
       if (state.is_retracted() && !stored.recheck().is_retracted()) {
@@ -103,10 +153,15 @@ Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, w
 Status acknowledge_copy_alert(SpoolDatabase& database, RequestId id) {
   return database.run_concurrent({}, [&](Transaction& transaction) -> Status {
     std::optional<RequestRow> row = lock_row(transaction, id.to_bytes());
-    if (!row || !row->stored || row->stored->recheck().alert() != wire::RecheckState::ALERT_COPY_ORPHANED) {
-      return make_error(ErrorCode::kNotFound, "request {} does not have the alert copy_orphaned", id.to_hex());
+    const auto alert = row && row->stored ? row->stored->recheck().alert() : wire::RecheckState::ALERT_NONE;
+    if (alert == wire::RecheckState::ALERT_COPY_ORPHANED) {
+      row->stored->set_is_copy_alert_acknowledged(true);
+    } else if (alert == wire::RecheckState::ALERT_DUPLICATE_EXPOSURE) {
+      row->stored->mutable_recheck()->set_is_duplicate_acknowledged(true);
+    } else {
+      return make_error(ErrorCode::kNotFound, "request {} does not have the alert copy_orphaned or duplicate_exposure",
+                        id.to_hex());
     }
-    row->stored->set_is_copy_alert_acknowledged(true);
     apply_acknowledgement(*row->stored, *row->stored->mutable_recheck());
     save_row(transaction, *row);
     return {};

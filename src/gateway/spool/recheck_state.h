@@ -9,9 +9,10 @@ namespace twinfer::gateway {
 
 struct RecheckedRequest {
   RequestId id;
-  wire::SpooledRequest stored;                   // Without its logits.
-  bool is_restored = false;                      // A restore may have lost the record of a transmission.
-  imaging::TermSet views = {imaging::kAnyTerm};  // Those that its model scores, unless its version is damaged.
+  wire::SpooledRequest stored;                         // Without its logits.
+  bool is_restored = false;                            // A restore may have lost the record of a transmission.
+  std::shared_ptr<const model::ModelVersion> version;  // Null if it is damaged, or if the request is erased.
+  uint64_t event_number = 0;                           // Of its acceptance.
 };
 
 // Each count stops at kMaxCount.
@@ -29,13 +30,20 @@ std::vector<std::string> list_copy_destinations(const RecheckedRequest& request)
 // Without damaged records and those that need no recheck. Includes the result of find_report_reference().
 std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, std::span<const std::string> ids);
 Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& database, const std::string& study_uid);
+// Those of `ids` that the spool has.
+Result<std::vector<RecheckedRequest>> read_rechecked_requests(SpoolDatabase& database,
+                                                              std::span<const std::string> ids);
+// The requests, also pending ones, that have the exposure of `request` under another patient and other UIDs.
+Result<std::vector<RecheckedRequest>> load_exposure_copies(SpoolDatabase& database, const RecheckedRequest& request);
+// Sets wire::SpooledRequest::is_contradicted.
+Status mark_contradicted(SpoolDatabase& database, RequestId id);
 
 // `state` follows from `request.stored.recheck()`, and replaces it in `request` and in the spool. If a concurrent
 // recheck has changed the stored one, either may be the later, so only a state that is soon checked again replaces it.
 // With `withdraws_report`, a resend of the image gets a new report.
 Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, wire::RecheckState state,
                            bool withdraws_report = false);
-// Ends ALERT_COPY_ORPHANED until a recheck finds the image again. kNotFound if the request lacks that alert.
+// Ends ALERT_COPY_ORPHANED or ALERT_DUPLICATE_EXPOSURE until its cause has ended. kNotFound without such an alert.
 Status acknowledge_copy_alert(SpoolDatabase& database, RequestId id);
 
 RecheckCounts count_recheck_marks(Transaction& transaction);

@@ -113,6 +113,15 @@ void raise_priority(Transaction& transaction, RequestRow& row, const wire::Spool
   }
 }
 
+// A person may have deleted the study in the PACS, together with its reports.
+void request_report_check(wire::SpooledRequest& stored) {
+  if (const wire::Delivery* delivery = find_delivery(stored, kPacsDestination);
+      delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+    stored.mutable_recheck()->set_is_report_check_due(true);
+    stored.mutable_recheck()->set_revision(stored.recheck().revision() + 1);
+  }
+}
+
 // Dates the record for MessageOrder.
 void record_submission(Transaction& transaction, wire::SpooledRequest& stored, const ImageEvent& image) {
   stored.set_last_submission_number(transaction.allocate_event_number());
@@ -169,6 +178,7 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
   }
   switch (action.kind) {
     case kConfirm:
+      request_report_check(row.stored.value());
       record_submission(transaction, row.stored.value(), std::get<SubmissionEvent>(event));
       row.stored->set_confirmation_time_us(transaction.get_state().database_time_us());
       row.stored->set_is_image_outdated(row.stored->is_image_outdated() &&

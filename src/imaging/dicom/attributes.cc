@@ -151,6 +151,9 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_InstanceNumber, &DicomAttributes::instance_number, false, true},
       {DCM_StationName, &DicomAttributes::station_name, false, true},
       {DCM_ManufacturerModelName, &DicomAttributes::device_model_name, false, true},
+      {DCM_ContentDate, &DicomAttributes::content_date, false, true},
+      {DCM_ContentTime, &DicomAttributes::content_time, false, true},
+      {DCM_LossyImageCompression, &DicomAttributes::lossy_compression, false, true},
       {DCM_UniversalEntityID, &DicomAttributes::patient_issuer_uid, false, true, false,
        DCM_IssuerOfPatientIDQualifiersSequence},
       {DCM_UniversalEntityIDType, &DicomAttributes::patient_issuer_uid_type, false, true, false,
@@ -196,6 +199,9 @@ Result<DicomAttributes> read_dicom_attributes(std::string_view file_contents, bo
   TWINFER_ASSIGN_OR_RETURN(const auto file, parse_dicom_file(file_contents, is_prefix ? DicomExtent::kHeaderOfPrefix
                                                                                       : DicomExtent::kHeader));
   DicomAttributes attributes = read_attribute_fields(*file->getDataset());
+  if (DcmXfer(file->getDataset()->getOriginalXfer()).isLossy()) {
+    attributes.lossy_compression = "01";
+  }
   for (const AttributeField& field : get_attribute_fields()) {
     if ((attributes.*field.member).size() > kMaxValueByteCount) {
       return make_attribute_error(field.tag, fmt::format("is longer than {} bytes", kMaxValueByteCount));

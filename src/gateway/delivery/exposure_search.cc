@@ -1,0 +1,122 @@
+#include "gateway/delivery/exposure_search.h"
+
+#include "gateway/core/image_identifiers.h"
+#include "gateway/delivery/patient_query.h"
+#include "imaging/dicom/attribute_fields.h"
+
+namespace twinfer::gateway {
+namespace {
+
+// With more studies of one date and time, that time is a placeholder, and each report would query them all.
+constexpr size_t kMaxSimultaneousStudyCount = 16;
+
+// The hierarchical model has no query by an instance's time, and a copy keeps its study's.
+Result<QueryMatches> find_simultaneous_studies(PacsClient& client, const wire::ImageIdentifiers& image,
+                                               std::chrono::seconds timeout) {
+  const bool has_time =
+      !image.study_date().empty() && image.study_time().find_first_not_of("0.:") != std::string::npos &&
+      (image.study_date() + image.study_time()).find_first_not_of("0123456789.:") == std::string::npos;
+  if (!has_time || image.modality().empty() || !client.offers_retrieval()) {
+    return QueryMatches();
+  }
+  const QueryKeys keys = {{DCM_StudyDate, image.study_date()},
+                          {DCM_StudyTime, image.study_time()},
+                          {DCM_StudyInstanceUID, ""},
+                          {DCM_ModalitiesInStudy, ""}};
+  TWINFER_ASSIGN_OR_RETURN(QueryMatches studies, query_optional_evidence(client, "STUDY", keys, timeout));
+  std::erase_if(studies, [&](const std::unique_ptr<DcmDataset>& study) {
+    const std::string uid = imaging::get_string(*study, DCM_StudyInstanceUID);
+    return uid.empty() || uid == image.study_instance_uid();
+  });
+  studies.resize(studies.size() <= kMaxSimultaneousStudyCount ? studies.size() : 0);
+  return studies;
+}
+
+// The instances of `study` with the modality and the exposure time of `image`.
+Result<std::vector<InstanceUids>> list_simultaneous_images(PacsClient& client, DcmDataset& study,
+                                                           const wire::ImageIdentifiers& image,
+                                                           std::chrono::seconds timeout) {
+  const std::string study_uid = imaging::get_string(study, DCM_StudyInstanceUID);
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<std::string> series_uids,
+                           list_series_uids(client, study, image.modality(), timeout));
+  std::vector<InstanceUids> candidates;
+  for (const std::string& series_uid : series_uids) {
+    QueryKeys keys = {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, series_uid}};
+    for (const DcmTagKey& tag : {DCM_SOPInstanceUID, DCM_AcquisitionDate, DCM_AcquisitionTime, DCM_AcquisitionDateTime,
+                                 DCM_ContentDate, DCM_ContentTime}) {
+      keys.emplace_back(tag, "");
+    }
+    TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_optional_evidence(client, "IMAGE", keys, timeout));
+    for (const std::unique_ptr<DcmDataset>& match : matches) {
+      const imaging::DicomAttributes answer = imaging::read_attribute_fields(*match);
+      if (get_exposure_time(answer) == image.exposure_time() && !answer.sop_instance_uid.empty()) {
+        candidates.push_back({study_uid, series_uid, answer.sop_instance_uid});
+      }
+    }
+  }
+  return candidates;
+}
+
+// Omits the studies in `known_study_uids`.
+Result<bool> has_unknown_copy(PacsClient& client, ImageRetriever& retriever, const wire::SpooledRequest& stored,
+                              const std::set<std::string>& known_study_uids, std::chrono::seconds timeout) {
+  const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  const auto is_copy = [&](const RetrievedImage& file) {
+    const wire::ImageIdentifiers copy = get_image_identifiers(file.attributes);
+    return file.input_checksum == stored.input_checksum() && copy.exposure_time() == image.exposure_time() &&
+           !copy.is_anonymized() && compare_patients(image, copy) != PatientComparison::kSame;
+  };
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches studies, find_simultaneous_studies(client, image, timeout));
+  for (const std::unique_ptr<DcmDataset>& study : studies) {
+    if (known_study_uids.contains(imaging::get_string(*study, DCM_StudyInstanceUID))) {
+      continue;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const std::vector<InstanceUids> candidates,
+                             list_simultaneous_images(client, *study, image, timeout));
+    for (const InstanceUids& uids : candidates) {
+      TWINFER_ASSIGN_OR_RETURN(const std::vector<RetrievedImage> files, retriever.retrieve_images(uids));
+      if (std::ranges::any_of(files, is_copy)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<ExposureCopies> find_exposure_copies(PacsClient& client, ImageRetriever& retriever, SpoolDatabase& database,
+                                            const RecheckedRequest& request, std::chrono::seconds timeout) {
+  ExposureCopies result;
+  if (get_exposure_key(request.stored).empty()) {
+    return result;
+  }
+  TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> copies, load_exposure_copies(database, request));
+  // An image has a request for each model and resend, and its first one dates it.
+  std::ranges::sort(copies, {}, &RecheckedRequest::event_number);
+  std::set<std::string> queried_uids;
+  std::set<std::string> known_study_uids;
+  for (const RecheckedRequest& copy : copies) {
+    result.request_ids.push_back(copy.id.to_bytes());
+    ImageQuery query = {.image = copy.stored.origin().identifiers(),
+                        .timeout = timeout,
+                        .retrieve_attributes = std::bind_front(&ImageRetriever::retrieve_attributes, &retriever)};
+    if (!queried_uids.insert(query.image.study_instance_uid() + '\\' + query.image.sop_instance_uid()).second) {
+      continue;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const ImageVerdict verdict, query_image(client, query));
+    if (verdict.state == ImageState::kPresent) {
+      known_study_uids.insert(query.image.study_instance_uid());
+      result.has_copy = true;
+      result.may_be_original |= copy.event_number >= request.event_number;
+    }
+  }
+  if (!result.may_be_original) {
+    TWINFER_ASSIGN_OR_RETURN(result.may_be_original,
+                             has_unknown_copy(client, retriever, request.stored, known_study_uids, timeout));
+    result.has_copy |= result.may_be_original;
+  }
+  return result;
+}
+
+}  // namespace twinfer::gateway
