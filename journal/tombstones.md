@@ -18,8 +18,8 @@ until its next periodic check.
 
 **No gateway serves a request that its tombstone file has erased, or sends a report that it has cancelled or dropped.**
 
-Tombstones form a set that only grows, with the highest counter per kind and id, so copies merge in any order. A command syncs the file, and then
-applies and stores each batch of 32 requests in one transaction. One function applies a tombstone, for the command and after a restore.
+Tombstones form a set that only grows, with the highest counter per kind and id, so copies merge in any order. A command applies and stores
+each batch of 32 requests in one transaction, and [then syncs the file](notes-as-tombstones.md). One function applies a tombstone, for the command and after a restore.
 
 Every transaction starts by comparing one random mark in the spool's state with the last that this gateway saw. Equal marks cost no query. Otherwise it reads
 the new batches, or all of them if its last batch is gone, and applies and stores what the spool lacks, before any operation runs. A tombstone
@@ -60,7 +60,7 @@ is `cluster restart`, and each range has three runs.
 ## What it gives up
 
 - An erased image is refused until an administrator lifts that, one image at a time.
-- A tombstone is final. If only a stopped gateway has it during a restore, a resend can be confirmed as the restored request's duplicate, which that
+- [Until format 2](bugs/late-tombstone-undoes-resend.md), a tombstone was final. If only a stopped gateway has it during a restore, a resend can be confirmed as the restored request's duplicate, which that
   gateway's start then erases or cancels. Release 0.2.1 [skipped such an entry](bugs/logged-change-undoes-resend.md), and so undid the erasure. An erased image that was accepted as a new request
   in that time stays. So the runbook starts every gateway first.
 - The access log names no image. So a command of release 0.2.1 covers its image only once a spool has had the row, and an imported erasure then also refuses another patient's earlier version.

@@ -733,7 +733,7 @@ def test_image_of_a_version_without_labels_gets_a_report_later(run_twinfer, star
 
 def test_resend_rule_on_postgres(twinfer_binary, replicated_postgres):
     environment = os.environ | {"TWINFER_TEST_DATABASE_URL": replicated_postgres.create_database()}
-    command = [twinfer_binary.parent / "gateway_test", "--gtest_filter=ResendRuleTest.*:RandomHistoryTest.*"]
+    command = [twinfer_binary.parent / "gateway_test", "--gtest_filter=ResendRuleTest.*:RandomHistoryTest.*:NoteTest.*"]
     subprocess.run(command, env=environment, check=True)
 
 

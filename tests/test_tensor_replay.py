@@ -30,3 +30,17 @@ def test_resend_gets_the_first_response_after_an_activation_and_a_retirement(run
         run_twinfer("model", "retire", first_version, "--cluster", cluster.file)
         wait_until(lambda: gateway.send_request(paths[1]).status == 404)
         assert send_requests() == expected
+
+
+def test_resend_has_the_findings_of_the_sites_thresholds(run_twinfer, start_cluster, tmp_path):
+    tensor = {"name": "image", "datatype": "FP32", "shape": [1, 1, IMAGE_SIZE, IMAGE_SIZE]}
+    body = json.dumps({"inputs": [tensor | {"data": [index / IMAGE_SIZE**2 for index in range(IMAGE_SIZE**2)]}]})
+    settings = ["findings.chest.finding_0.threshold=0"]
+    with start_cluster(gateways=1, dealers=2, round_trip_ms=0, gateway_set=settings) as cluster:
+        cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "chest"))
+        first, second = (
+            Gateway(cluster).send_request("/v2/models/chest/infer", body, {"Idempotency-Key": "key"}).json
+            for _ in range(2)
+        )
+    assert {output["name"]: output["data"] for output in first["outputs"]}["findings"][0] is True
+    assert second == first

@@ -4,6 +4,7 @@
 
 #include "base/testing/error_matcher.h"
 #include "base/testing/simulated_event_loop.h"
+#include "gateway/spool/request_search.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -170,6 +171,20 @@ TEST_F(DispatcherTest, UrgentResendRaisesABackfillScanThatWaitsForSpareCapacity)
   EXPECT_EQ(
       std::ranges::count(pair_.attempts, false, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
       1);
+}
+
+TEST_F(DispatcherTest, ErasedRequestIsWithdrawn) {
+  refuse_attempts(ErrorCode::kUnavailable, 500);
+  const RequestId id = add_request().id;
+  dispatcher_->notify_acceptance(Priority::kLive);
+  loop_.run_for(1s);
+  SpoolDatabase& database = spool_->get_database();
+  ASSERT_TRUE(erase_requests(database, *find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()})).is_ok());
+  loop_.run_for(2s);
+  const size_t attempt_count = pair_.attempts.size();
+  pair_.refusal.reset();
+  loop_.run_for(10s);
+  EXPECT_EQ(pair_.attempts.size(), attempt_count);
 }
 
 TEST_F(DispatcherTest, RaisedRequestGetsTheTimeoutOfItsResend) {

@@ -154,6 +154,9 @@ void Telemetry::set_state(GatewayState state) {
   spool_healthy_.Set(double(state.is_spool_healthy));
   spool_lacks_standby_.Set(double(state.lacks_standby));
   const std::lock_guard lock(mutex_);
+  if (state.spool.erasure_count != state_.spool.erasure_count) {
+    unapproved_counts_.clear();
+  }
   state_ = std::move(state);
 }
 

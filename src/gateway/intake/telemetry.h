@@ -68,6 +68,7 @@ class Telemetry {
   // The ineligible images since the gateway started, by the name of their cause.
   std::map<std::string, uint64_t> get_skipped_counts() const;
   // Likewise, those that an approval would make eligible, by the first kMaxDescriptionCount entries to approve.
+  // Each erasure clears them, since a description may name a patient.
   std::map<std::string, uint64_t> get_unapproved_counts() const;
   // The last kIntervalCount intervals, oldest first. The last one contains `now`.
   std::vector<HistoryInterval> get_history(WallTime now) const;

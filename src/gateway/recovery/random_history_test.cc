@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "gateway/recovery/access_log_import.h"
+#include "gateway/recovery/spool_recovery.h"
 #include "gateway/recovery/spool_transfer.h"
+#include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/spool/tombstone_store.h"
 #include "gateway/testing/lossy_connection.h"
@@ -15,12 +17,17 @@ namespace {
 constexpr std::array kTableNames = {"spool",  "counter_changes", "versions",  "requests",    "pending",    "queues",
                                     "inputs", "reports",         "documents", "identifiers", "exclusions", "previews"};
 
+// In InstanceVersion::uid: another image, with other patients and pixels, that has the same SOP instance UID.
+constexpr char kSecondImageSuffix = '+';
+
 struct InstanceVersion {
   std::string uid;
   std::string patient;
   uint64_t pixel_seed = 0;
   std::string name;
 
+  std::string get_sop_instance_uid() const { return uid.substr(0, uid.find(kSecondImageSuffix)); }
+  uint64_t get_input_seed() const { return pixel_seed + (uid.ends_with(kSecondImageSuffix) ? 100 : 0); }
   std::string get_key() const { return uid + "/" + patient; }
   std::string format_context() const { return fmt::format("{}/{}/{}", get_key(), pixel_seed, name); }
 };
@@ -35,6 +42,9 @@ class RandomHistoryTest : public testing::SpoolFixture {
     bool is_transmitted = false;
     bool is_restored = false;  // A restore has replaced its row.
     bool may_repeat = false;   // It was transmitted before the last restore, and not since.
+    // By its id: since its report was last stopped, and since the last note that lists its image.
+    bool is_released = false;
+    bool is_released_from_notes = false;
   };
 
   RandomHistoryTest() {
@@ -56,7 +66,7 @@ class RandomHistoryTest : public testing::SpoolFixture {
 
   NewRequest create_submission(const InstanceVersion& version) {
     NewRequest request = create_request({.delivery_context = version.format_context(),
-                                         .input_seed = version.pixel_seed,
+                                         .input_seed = version.get_input_seed(),
                                          .model_index = active_model_index_});
     request.model_name = request.record.version->manifest.name;
     request.resend_key = compute_resend_key(Interface::kDicom, request.model_name, get_identity(version));
@@ -64,13 +74,13 @@ class RandomHistoryTest : public testing::SpoolFixture {
     return request;
   }
   static ResendIdentity get_identity(const InstanceVersion& version) {
-    return {version.get_key(), version.uid, version.name};
+    return {version.get_key(), version.get_sop_instance_uid(), version.name};
   }
   static wire::ImageIdentifiers get_identifiers(const InstanceVersion& version) {
     wire::ImageIdentifiers image;
     image.set_patient_id(version.patient);
     image.set_study_instance_uid(version.get_key());
-    image.set_sop_instance_uid(version.uid);
+    image.set_sop_instance_uid(version.get_sop_instance_uid());
     return image;
   }
 
@@ -95,7 +105,7 @@ class RandomHistoryTest : public testing::SpoolFixture {
     }
     if (acceptance.is_ok()) {
       const RequestId id = acceptance->record.id;
-      input_seeds_[id] = version.pixel_seed;
+      input_seeds_[id] = version.get_input_seed();
       requests_.try_emplace(id, ConfirmedRequest{version});
       valid_contexts_[version.get_key()] = version.format_context();
       expected_ids_[version.uid] = id;
@@ -115,6 +125,9 @@ class RandomHistoryTest : public testing::SpoolFixture {
   void stop_reports(const InstanceVersion& version) {
     valid_contexts_.erase(version.get_key());
     expected_ids_.erase(version.uid);
+    for (auto& [id, request] : requests_) {
+      request.is_released &= request.version.get_key() != version.get_key();
+    }
   }
 
   void refuse_version(InstanceVersion version) {
@@ -123,11 +136,18 @@ class RandomHistoryTest : public testing::SpoolFixture {
     stop_reports(version);
   }
 
-  void send_note(const InstanceVersion& version) {
+  void send_note(Spool& spool, const InstanceVersion& version, bool lists_image) {
     wire::Exclusion note;
     *note.mutable_identifiers() = get_identifiers(version);
     note.mutable_identifiers()->set_sop_instance_uid("note");
-    ASSERT_TRUE(spool_->get_admission().add_rejection_note(note).is_ok());
+    if (lists_image) {
+      note.add_rejected_uids(version.get_sop_instance_uid());
+      rejected_keys_.insert(version.get_key());
+      for (auto& [id, request] : requests_) {
+        request.is_released_from_notes &= request.version.get_key() != version.get_key();
+      }
+    }
+    ASSERT_TRUE(spool.get_admission().add_rejection_note(note).is_ok());
     stop_reports(version);
   }
 
@@ -146,15 +166,16 @@ class RandomHistoryTest : public testing::SpoolFixture {
       EXPECT_TRUE(!is_erasure || request.version.patient != version.patient || request.is_erased ||
                   request.may_be_lost);
     }
-    if (is_erasure && !database.get_tombstones().check_image(version.patient, version.uid).is_ok()) {
+    if (is_erasure && !database.get_tombstones().check_image(version.patient, version.get_sop_instance_uid()).is_ok()) {
       erased_keys_.insert(version.get_key());
     }
     stop_reports(version);
   }
 
   void lift_erasure(const InstanceVersion& version) {
-    EXPECT_EQ(spool_->get_database().get_tombstones().lift_image(version.patient, version.uid).is_ok(),
-              erased_keys_.erase(version.get_key()) == 1);
+    EXPECT_EQ(
+        spool_->get_database().get_tombstones().lift_image(version.patient, version.get_sop_instance_uid()).is_ok(),
+        erased_keys_.erase(version.get_key()) == 1);
   }
 
   void drop_report(const std::string& uid) {
@@ -223,9 +244,10 @@ class RandomHistoryTest : public testing::SpoolFixture {
     } else if (*spool_->get_reports().start_delivery(report, context)) {
       ConfirmedRequest& request = requests_.at(report.record.id);
       EXPECT_FALSE(request.is_erased || dropped_ids_.contains(report.record.id));
+      EXPECT_TRUE(!rejected_keys_.contains(key) || request.is_released_from_notes) << context;
       // A restore may repeat a report, under its UID.
       EXPECT_TRUE(std::exchange(request.may_repeat, false) ||
-                  (!request.is_transmitted && valid_contexts_[key] == context))
+                  (!request.is_transmitted && (valid_contexts_[key] == context || request.is_released)))
           << context;
       request.is_transmitted = true;
       last_delivered_contexts_[key] = context;
@@ -268,7 +290,7 @@ class RandomHistoryTest : public testing::SpoolFixture {
     } else if (choice == 7) {
       refuse_version(correct_image(uid));
     } else if (choice == 8) {
-      send_note(known);
+      send_note(*spool_, known, /*lists_image=*/false);
     } else if (choice == 9) {
       drop_report(uid);
     } else if (choice < 12) {
@@ -303,6 +325,121 @@ class RandomHistoryTest : public testing::SpoolFixture {
       advance_deliveries();
     }
     ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  }
+
+  // Such a spool has this one's key and an earlier clock, so that this one's erasures could select its requests.
+  std::shared_ptr<Spool> create_source_spool() {
+    return *Spool::open_spool({.data_directory = directory_ / fmt::format("source{}", ++move_count_),
+                               .key_file = get_key_path(options_),
+                               .clock = [] { return std::chrono::microseconds(std::chrono::hours(1)); }});
+  }
+
+  // Another site has another person with the Patient ID of `version`.
+  void move_other_patient(InstanceVersion version) {
+    version.uid = fmt::format("other{}", move_count_);
+    NewRequest request = create_submission(version);
+    request.origin.mutable_identifiers()->set_issuer_of_patient_id("other site");
+    const auto source = create_source_spool();
+    ASSERT_TRUE(source->get_admission().add_request(request).is_ok());
+    ASSERT_TRUE(copy_spool(*source, *spool_).is_ok());
+    SpoolDatabase& database = spool_->get_database();
+    const SearchResult matches = *find_requests(database, {IdentifierKind::kRequestId, request.record.id.to_bytes()});
+    EXPECT_EQ(matches.requests.size(), 1);
+    ASSERT_TRUE(erase_requests(database, matches).is_ok());
+  }
+
+  void evict_exclusions() {
+    run_in_transaction(
+        [](Transaction& transaction) { transaction.add_counters({.exclusion_count = kMaxExclusionCount}); });
+  }
+
+  void expire_results() {
+    end_pending_requests();
+    std::set<RequestId> finished_ids;
+    for (const auto& [id, request] : requests_) {
+      const SearchResult matches = *find_requests(spool_->get_database(), {IdentifierKind::kRequestId, id.to_bytes()});
+      if (!matches.requests.empty() && matches.requests[0].reports.empty()) {
+        finished_ids.insert(id);
+      }
+    }
+    advance_clock(options_.retention + std::chrono::seconds(1));
+    for (const RequestId& id : finished_ids) {
+      requests_.at(id).may_be_lost = true;
+    }
+  }
+
+  // The damage has destroyed the table `exclusions`, and the gateway has lost its tombstone file.
+  void recover_file() {
+    run_in_transaction([&](Transaction& transaction) {
+      transaction.execute_statement("DELETE FROM exclusions");
+      for (const char* table : kTableNames) {
+        transaction.execute_statement(fmt::format("DROP TABLE IF EXISTS backup_{}", table));
+      }
+    });
+    has_backup_ = false;
+    spool_.reset();
+    std::filesystem::remove(directory_ / "tombstones");
+    const Result<RecoverySummary> summary = recover_spool(options_);
+    ASSERT_TRUE(summary.is_ok());
+    std::filesystem::remove(summary->damaged_file);
+    restart_gateway();
+    for (auto& [id, request] : requests_) {
+      request.is_restored = true;
+    }
+  }
+
+  void release_held_report() {
+    const std::vector<HeldReport> reports = *spool_->get_reports().list_held_reports(std::nullopt, 10000);
+    if (!reports.empty()) {
+      const HeldReport& report = reports[draw_index(reports.size())];
+      ASSERT_TRUE(spool_->get_reports().release_hold(report.request_id).is_ok());
+      ConfirmedRequest& request = requests_.at(report.request_id);
+      request.is_released = true;
+      request.is_released_from_notes |= report.cause >= HoldCause::kPossibleCorrection;
+    }
+  }
+
+  void run_step_with_notes(const std::string& uid) {
+    database_time_ = database_time_.load() + std::chrono::milliseconds(1);
+    const InstanceVersion known = pacs_images_.contains(uid) ? pacs_images_[uid] : correct_image(uid);
+    const size_t choice = draw_index(24);
+    if (choice < 2) {
+      send_note(*spool_, known, /*lists_image=*/true);
+    } else if (choice == 2) {
+      const auto source = create_source_spool();
+      send_note(*source, known, /*lists_image=*/true);
+      ASSERT_TRUE(copy_spool(*source, *spool_).is_ok());
+    } else if (choice == 3) {
+      move_other_patient(known);
+    } else if (choice == 4) {
+      evict_exclusions();
+    } else if (choice == 5) {
+      expire_results();
+    } else if (choice == 6 && !spool_->is_shared() && draw_index(2) == 0) {
+      recover_file();
+    } else if (choice == 7) {
+      release_held_report();
+    } else {
+      run_step(uid);
+    }
+    ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  }
+
+  void run_histories(uint64_t default_count, const std::function<void(uint64_t seed)>& run_next_step) {
+    const char* count_text = std::getenv("TWINFER_TEST_HISTORY_COUNT");
+    const uint64_t history_count = count_text != nullptr ? std::stoull(count_text) : default_count;
+    for (uint64_t seed = 0; seed < history_count && !HasFailure(); ++seed) {
+      SCOPED_TRACE(seed);
+      choices_.emplace(seed);
+      requests_.clear();
+      expected_ids_.clear();
+      has_backup_ = false;
+      for (int step = 0; step < 48 && !HasFailure(); ++step) {
+        SCOPED_TRACE(step);
+        run_next_step(seed);
+      }
+      check_final_state();
+    }
   }
 
   // Then erases what the history has left, so that the next one starts with an empty spool.
@@ -351,23 +488,17 @@ class RandomHistoryTest : public testing::SpoolFixture {
   std::map<std::string, std::string> valid_contexts_;  // Of the only report that may be sent.
   std::map<std::string, std::string> last_delivered_contexts_;
   std::set<std::string> erased_keys_;
+  std::set<std::string> rejected_keys_;  // A note has listed their image.
 };
 
 TEST_F(RandomHistoryTest, PacsGetsTheLastVersionAndNothingOutdatedOrErased) {
-  const char* count_text = std::getenv("TWINFER_TEST_HISTORY_COUNT");
-  const uint64_t history_count = count_text != nullptr ? std::stoull(count_text) : 70;
-  for (uint64_t seed = 0; seed < history_count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    choices_.emplace(seed);
-    requests_.clear();
-    expected_ids_.clear();
-    has_backup_ = false;
-    for (int step = 0; step < 48 && !HasFailure(); ++step) {
-      SCOPED_TRACE(step);
-      run_step(fmt::format("{}.{}", seed, draw_index(2)));
-    }
-    check_final_state();
-  }
+  run_histories(70, [&](uint64_t seed) { run_step(fmt::format("{}.{}", seed, draw_index(2))); });
+}
+
+TEST_F(RandomHistoryTest, NoRejectedImageGetsAReportAndNoOtherPatientIsErased) {
+  run_histories(40, [&](uint64_t seed) {
+    run_step_with_notes(std::to_string(seed) + std::string(draw_index(2), kSecondImageSuffix));
+  });
 }
 
 }  // namespace

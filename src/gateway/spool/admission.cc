@@ -226,7 +226,7 @@ bool may_precede_refusal(AdmissionAttempt& attempt, const NewRequest& request) {
 Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& request, RequestContents contents,
                                   std::span<RequestRow> rows, uint64_t acceptor_token) {
   Transaction& transaction = attempt.transaction;
-  TWINFER_RETURN_IF_ERROR(attempt.check_erasure());
+  TWINFER_RETURN_IF_ERROR(transaction.get_tombstones().check_request(contents.stored));
   const bool may_get_report = !request.delivery_context.empty();
   SubmissionEvent event = {attempt.create_event(request.resend_key),
                            request.record.priority,
@@ -429,7 +429,8 @@ Result<std::shared_ptr<const model::ModelVersion>> Admission::find_request_versi
     const std::string digest = transaction.get_key().compute_keyed_digest(key.key_digest);
     for (const RequestRow& row : load_rows(transaction, transaction.query_ids(kKeyQuery, {digest}))) {
       if (row.stored && RequestState(row.stored->state()) != RequestState::kFailed) {
-        return transaction.read_version(row.stored->version_id());
+        const Result<RequestRecord> record = convert_request(transaction, row.id, row.stored);
+        return record.is_ok() ? record->version : nullptr;
       }
     }
     return std::shared_ptr<const model::ModelVersion>();

@@ -57,7 +57,7 @@ class Admission {
   Status add_rejection_note(wire::Exclusion note, const std::optional<Receipt>& receipt = {});
   // The equal request for a key without an instance, for which add_request() would not need the input.
   Result<std::optional<RequestRecord>> find_equal_request(const ResendKey& key, Priority priority, Duration timeout);
-  // Of the request under such a key. Null if there is none, or if it has failed.
+  // Of the request under such a key, with its site thresholds. Null if there is none, or if it has failed.
   Result<std::shared_ptr<const model::ModelVersion>> find_request_version(const ResendKey& key);
 
  private:

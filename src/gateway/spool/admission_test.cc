@@ -356,6 +356,27 @@ TEST_F(ResendRuleTest, OldCopyIsRefusedAfterAnEqualResend) {
   EXPECT_FALSE(is_accepted({"A"}, delayed));
 }
 
+TEST_F(ResendRuleTest, DelayedResendIsRefusedIfItWouldReleaseAHold) {
+  const Receipt delayed = create_receipt();
+  send_version({"A"});
+  advance_clock(3s);
+  EXPECT_TRUE(is_accepted({"A"}, delayed));
+  refuse_version({"A"}, /*is_decodable=*/false);
+  EXPECT_FALSE(is_accepted({"A"}, delayed));
+  EXPECT_THAT(deliver_to_patients(), IsEmpty());
+  EXPECT_TRUE(is_accepted({"A"}, create_receipt()));
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
+}
+
+TEST_F(ResendRuleTest, DelayedImageIsSkippedOnlyWithAnExclusion) {
+  const Receipt delayed = create_receipt();
+  ASSERT_TRUE(record_selector_change(spool_->get_database(), {IdentifierKind::kPatientId, "A"}).is_ok());
+  advance_clock(3s);
+  EXPECT_FALSE(refuse_request(create_submission({"A"}, delayed), {instance_ + "A", instance_}).is_ok());
+  EXPECT_TRUE(refuse_request(create_submission({"A"}, create_receipt()), {instance_ + "A", instance_}).is_ok());
+  EXPECT_EQ(find_patient("A").exclusions.size(), 1);
+}
+
 TEST_F(ResendRuleTest, PartsOfADelayedMessageApplyInTheirOrder) {
   const Receipt receipt = create_receipt();
   advance_clock(3s);

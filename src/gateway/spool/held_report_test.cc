@@ -104,7 +104,7 @@ TEST_F(HeldReportTest, StaleSubmissionNeitherWithdrawsNorReleasesNorRenewsARepor
   advance_clock(3s);
   EXPECT_EQ(refuse_image({.patient = "B"}, delayed).get_error().code, ErrorCode::kUnavailable);
   ASSERT_TRUE(refuse_image({.name = "renamed", .pixel_seed = std::nullopt}).is_ok());
-  EXPECT_TRUE(spool_->get_admission().add_request(original)->is_duplicate);
+  EXPECT_EQ(spool_->get_admission().add_request(original).get_error().code, ErrorCode::kUnavailable);
   EXPECT_THAT(list_hold_causes(), ElementsAre(HoldCause::kPossibleCorrection));
   ASSERT_TRUE(refuse_image({.patient = "B"}).is_ok());
   EXPECT_EQ(spool_->get_admission().add_request(original).get_error().code, ErrorCode::kUnavailable);

@@ -202,7 +202,10 @@ TEST_F(RecheckScheduleTest, AnExpiredRequestLeavesNoMarkAndGetsNone) {
   const RecheckedRequest request = load_rechecked_request(deliver_images(1)[0]);
   store_alert(request, wire::RecheckState::ALERT_IMAGE_ABSENT);
   advance_clock(options_.retention + 1s);
+  EXPECT_EQ(count_misfiled_reports(), 1);
+  change_record(request.id.to_bytes(), [](wire::SpooledRequest& stored) { stored.mutable_recheck()->clear_alert(); });
   EXPECT_EQ(count_misfiled_reports(), 0);
+  ASSERT_FALSE(spool_->read_request(request.id).is_ok());
   store_alert(request, wire::RecheckState::ALERT_IMAGE_ABSENT);
   EXPECT_EQ(count_misfiled_reports(), 0);
   EXPECT_THAT(*list_orphaned_ids(spool_->get_database()), IsEmpty());

@@ -273,12 +273,6 @@ Status change_matches(SpoolDatabase& database, SearchResult& matches, const std:
       });
 }
 
-void append_request_image(SpoolDatabase& database, wire::Tombstone::Kind kind, const FoundRequest& request,
-                          TombstoneBatch& batch) {
-  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
-  database.get_tombstones().append_image_tombstone(kind, image.patient_id(), image.sop_instance_uid(), batch);
-}
-
 // By request of `matches`, the value of Tombstone::cause for its image. An erasure by id may keep another request of
 // the image, such as a correction, which a restore must keep too.
 Result<std::map<RequestId, std::string>> compute_study_digests(SpoolDatabase& database, const SearchResult& matches) {
@@ -448,7 +442,9 @@ Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult match
       change_matches(database, matches, receipt, [&](const FoundRequest& request, TombstoneBatch& batch) {
         const bool may_be_pending = request.is_pending() || request.is_damaged;
         batch.push_back(create_cancellation(request.id, may_be_pending ? cause.message : ""));
-        append_request_image(database, wire::Tombstone::CANCELLED_IMAGE, request, batch);
+        const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+        database.get_tombstones().append_image_tombstone(wire::Tombstone::CANCELLED_IMAGE, image.patient_id(),
+                                                         image.sop_instance_uid(), batch);
         if (may_be_pending) {
           pending_ids.insert(request.id);
         }
@@ -479,7 +475,9 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   const auto add_erasure = [&](const FoundRequest& request, TombstoneBatch& batch) {
     batch.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, request.id.to_bytes()));
     if (request.is_selected) {
-      append_request_image(database, wire::Tombstone::ERASED_IMAGE, request, batch);
+      database.get_tombstones().append_image_tombstone(wire::Tombstone::ERASED_IMAGE,
+                                                       request.stored.origin().identifiers().patient_id(),
+                                                       get_erased_uid(request.stored), batch);
     }
     if (study_digests.contains(request.id)) {
       batch.back().set_cause(study_digests.at(request.id));
@@ -498,13 +496,12 @@ Status erase_late_copies(SpoolDatabase& database, const RequestSelector& selecto
     receipt->position.event_count = UINT64_MAX;
   }
   TWINFER_ASSIGN_OR_RETURN(SearchResult copies, find_requests(database, selector));
-  const auto is_accepted = [&](const wire::ImageIdentifiers& image) {
-    return database.get_tombstones().check_image(image).is_ok();
-  };
+  const TombstoneStore& tombstones = database.get_tombstones();
   std::erase_if(copies.requests, [&](const FoundRequest& request) {
-    return !request.is_selected || is_accepted(request.stored.origin().identifiers());
+    return !request.is_selected || tombstones.check_request(request.stored).is_ok();
   });
-  std::erase_if(copies.exclusions, [&](const auto& entry) { return is_accepted(entry.second.identifiers()); });
+  std::erase_if(copies.exclusions,
+                [&](const auto& entry) { return tombstones.check_image(entry.second.identifiers()).is_ok(); });
   if (copies.requests.empty() && copies.exclusions.empty()) {
     return {};
   }

@@ -98,7 +98,8 @@ SpoolUsage read_usage(Transaction& transaction) {
                       .undelivered_count = to_size(state.undelivered_count()),
                       .refused_count = to_size(state.refused_count()),
                       .held_count = to_size(state.held_count()),
-                      .rechecks = count_recheck_marks(transaction)};
+                      .rechecks = count_recheck_marks(transaction),
+                      .erasure_count = transaction.get_tombstones().get_erasure_count()};
   for (const RequestRow& row : load_rows(transaction, list_oldest_ids(transaction))) {
     if (row.stored && row.pending) {
       Duration& age = usage.oldest_pending_ages[size_t(row.pending->queue.get_priority())];

@@ -22,6 +22,7 @@ struct SpoolUsage {
   bool is_replicated = false;
   ByPriority<Duration> oldest_pending_ages{};
   RecheckCounts rechecks;
+  uint64_t erasure_count = 0;  // See TombstoneStore::get_erasure_count().
 };
 
 // Thread-safe. Methods block on the database, and return only what is durable.

@@ -17,8 +17,8 @@ bool apply_request_tombstone(Transaction& transaction, const wire::Tombstone& to
                                                                       : wire::Tombstone::CANCELLED_IMAGE,
                   row.get_image().patient_id(), row.get_image().sop_instance_uid());
   }
-  const bool is_final = is_command || (tombstone.kind() == wire::Tombstone::ERASED_REQUEST &&
-                                       !transaction.get_tombstones().check_image(row.get_image()).is_ok());
+  const bool is_final = is_command || (tombstone.kind() == wire::Tombstone::ERASED_REQUEST && row.stored &&
+                                       !transaction.get_tombstones().check_request(*row.stored).is_ok());
   return !reconcile_rows(transaction, TombstoneEvent{tombstone, is_final}, std::span(&row, 1)).actions.empty();
 }
 
@@ -101,6 +101,14 @@ wire::Tombstone bind_selection(wire::Tombstone selection, uint64_t spool_id) {
   selection.set_id(fmt::format("{}{:016x}", selection.id(), spool_id));
   selection.set_spool_id(spool_id);
   return selection;
+}
+
+std::string get_erased_uid(const wire::SpooledRequest& request) {
+  const wire::ImageIdentifiers& image = request.origin().identifiers();
+  if (!image.sop_instance_uid().empty() || image.patient_id().empty() || request.input_checksum().empty()) {
+    return image.sop_instance_uid();
+  }
+  return fmt::format("{:02x}", fmt::join(model::view_as_bytes(request.input_checksum()), ""));
 }
 
 std::set<std::string> list_erased_uids(const wire::Exclusion& exclusion) {

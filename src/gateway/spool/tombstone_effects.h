@@ -22,6 +22,8 @@ wire::Tombstone bind_selection(wire::Tombstone selection, uint64_t spool_id);
 inline std::string get_study_wildcard(const wire::ImageIdentifiers& image) {
   return image.study_instance_uid().empty() ? "*" : image.study_instance_uid();
 }
+// The SOP instance UID, or in its place the input's checksum if the scan has only a Patient ID. Otherwise empty.
+std::string get_erased_uid(const wire::SpooledRequest& request);
 // The SOP instance UIDs that the erasure of `exclusion` refuses, and the study's wildcard if those are not all known.
 std::set<std::string> list_erased_uids(const wire::Exclusion& exclusion);
 

@@ -273,6 +273,16 @@ Status TombstoneStore::check_image(const wire::ImageIdentifiers& image) const {
                                            "see `twinfer requests lift`, with the Study Instance UID as the UID");
 }
 
+Status TombstoneStore::check_request(const wire::SpooledRequest& request) const {
+  const wire::ImageIdentifiers& image = request.origin().identifiers();
+  TWINFER_RETURN_IF_ERROR(check_image(image));
+  if (const std::string uid = get_erased_uid(request); !check_image(image.patient_id(), uid).is_ok()) {
+    return imaging::make_ineligibility_error(imaging::IneligibilityCause::kErased,
+                                             fmt::format("see `twinfer requests lift`, with {} as the UID", uid));
+  }
+  return {};
+}
+
 Status TombstoneStore::check_image(const std::string& patient_id, const std::string& sop_instance_uid) const {
   const uint64_t counter = find_image_counter(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid);
   if (counter != 0 && counter >= find_image_counter(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid)) {
@@ -450,6 +460,9 @@ TombstoneBatch TombstoneStore::insert_tombstones(std::span<const wire::Tombstone
       continue;
     }
     additions.push_back(tombstone);
+    erasure_count_ += uint64_t(tombstone.kind() == wire::Tombstone::ERASED_REQUEST ||
+                               tombstone.kind() == wire::Tombstone::ERASED_EXCLUSION ||
+                               tombstone.kind() == wire::Tombstone::ERASED_SELECTION);
     if (tombstone.kind() == wire::Tombstone::DIGEST_KEY) {
       if (const auto key = database_.get_key().open_value(kDigestKeyLabel, tombstone.id(), tombstone.sealed_key())) {
         digest_keys_.insert(*key);

@@ -53,6 +53,8 @@ class TombstoneStore {
   // An ineligibility error if the image or its study's wildcard is erased, and not lifted since. Call it within a
   // transaction. Does not block.
   Status check_image(const wire::ImageIdentifiers& image) const;
+  // The same for a request's image, or for its input if it has no SOP instance UID.
+  Status check_request(const wire::SpooledRequest& request) const;
   // The same for one UID or wildcard.
   Status check_image(const std::string& patient_id, const std::string& sop_instance_uid) const;
   // Accepts an erased image again. kNotFound if it is not refused. Otherwise `log_command` precedes the change.
@@ -68,6 +70,9 @@ class TombstoneStore {
   const std::string& get_digest_key() const { return digest_key_; }
   // Also those of the other spools of a move.
   std::set<std::string> list_digest_keys() const;
+
+  // Grows with each erasure that this gateway learns of. Does not block.
+  uint64_t get_erasure_count() const { return erasure_count_; }
 
   // For SpoolDatabase. The first step of each exclusive transaction.
   void synchronize_spool(Transaction& transaction);
@@ -107,6 +112,7 @@ class TombstoneStore {
   const std::string digest_key_ = database_.get_key().compute_keyed_digest("tombstone digests");
   std::unique_ptr<TombstoneFile> file_;
   Cursor cursor_;  // Written only in exclusive transactions, under `mutex_`.
+  std::atomic<uint64_t> erasure_count_ = 0;
 
   mutable std::mutex mutex_;
   TombstoneMap tombstones_;

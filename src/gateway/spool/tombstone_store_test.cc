@@ -3,6 +3,7 @@
 
 #include "base/file.h"
 #include "gateway/recovery/access_log_import.h"
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/testing/spool_fixture.h"
@@ -213,6 +214,93 @@ TEST_F(TombstoneStoreTest, ImportSkipsARequestThatAResendHasConfirmedSinceTheEnt
   open_file();
   EXPECT_TRUE(spool_->read_request(confirmed_id).is_ok());
   EXPECT_FALSE(spool_->read_request(erased_id).is_ok());
+}
+
+TEST_F(TombstoneStoreTest, ImportSkipsTheExclusionsOfAFailedErasure) {
+  wire::Exclusion exclusion;
+  exclusion.mutable_identifiers()->set_patient_id("patient");
+  run_in_transaction([&](Transaction& transaction) { store_exclusion(transaction, exclusion); });
+  const auto find_exclusions = [&] {
+    return find_requests(spool_->get_database(), {IdentifierKind::kPatientId, "patient"})->exclusions;
+  };
+  const std::string prefix = R"({"time":"2100-01-01T00:00:00.000Z","client":"a","action":"erase","request_ids":[],)";
+  const std::string command = fmt::format(R"({}"outcome":"ok","exclusion_ids":["{}"]}})", prefix,
+                                          RequestId::parse_bytes(find_exclusions().begin()->first)->to_hex());
+  const std::string failed_command = fmt::format("{}\n{}{}\n", command, prefix, R"("outcome":"failed"})");
+  ASSERT_TRUE(write_file_durably(directory_ / "log", failed_command).is_ok());
+  open_file();
+  EXPECT_EQ(find_exclusions().size(), 1);
+
+  reopen_spool();
+  std::filesystem::remove(directory_ / "tombstones");
+  ASSERT_TRUE(write_file_durably(directory_ / "log", command + "\n" + failed_command).is_ok());
+  open_file();
+  EXPECT_EQ(find_exclusions().size(), 0);
+}
+
+TEST_F(TombstoneStoreTest, ErasureOfAPatientIdSelectsNothingInAnotherSpool) {
+  const RequestId id = add_image("1.1", 1, "4711", "SOUTH");
+  database_time_ = database_time_.load() + std::chrono::seconds(1);
+  const auto other = *Spool::open_spool(
+      {.data_directory = directory_ / "other", .key_file = get_key_path(options_), .clock = options_.clock});
+  SpoolDatabase& database = other->get_database();
+  ASSERT_TRUE(open_tombstone_file(database, directory_ / "tombstones", "").is_ok());
+  ASSERT_TRUE(erase_requests(database, *find_requests(database, {IdentifierKind::kPatientId, "4711"})).is_ok());
+  open_file();  // As by a gateway that joins with its former file.
+  EXPECT_TRUE(has_request(id));
+
+  ASSERT_TRUE(copy_spool(*spool_, *other).is_ok());
+  ASSERT_TRUE(database
+                  .run_write([](Transaction& transaction) {  // The spool then applies the erasure again.
+                    transaction.execute_statement("DELETE FROM documents WHERE kind = ?1", {kTombstoneDocumentKind});
+                    transaction.get_mutable_state().clear_tombstone_mark();
+                    return Status();
+                  })
+                  .is_ok());
+  EXPECT_TRUE(other->list_recent(1).is_ok() && other->run_maintenance().is_ok());
+  EXPECT_TRUE(other->read_request(id).is_ok());
+}
+
+TEST_F(TombstoneStoreTest, LateTombstoneUndoesNoResendThatWasConfirmedAfterItsCommand) {
+  const auto send_scan = [&](const std::string& key, const std::string& uid) {
+    database_time_ = database_time_.load() + std::chrono::seconds(1);
+    NewRequest request =
+        create_request({.delivery_context = uid, .identity = {key, uid}, .input_seed = std::hash<std::string>()(key)});
+    request.origin.mutable_identifiers()->set_patient_id(uid.empty() ? "" : key);
+    request.origin.mutable_identifiers()->set_sop_instance_uid(uid);
+    return spool_->get_admission().add_request(request)->record.id;
+  };
+  const auto send_scans = [&] {
+    return std::array{send_scan("cancelled", "1.1"), send_scan("dropped", "1.2"), send_scan("erased", "1.3"),
+                      send_scan("lifted", "1.4"), send_scan("upload", "")};
+  };
+  const auto ids = send_scans();
+  const std::string backup = back_up_spool_file();
+  const Error cause = {ErrorCode::kFailedPrecondition, "cancelled"};
+  ASSERT_TRUE(cancel_requests(spool_->get_database(), find_request(ids[0]), cause).is_ok());
+  ASSERT_TRUE(spool_->get_reports().drop_report(ids[1]).is_ok());
+  for (const RequestId& id : std::span(ids).subspan(2)) {
+    erase_matches({IdentifierKind::kRequestId, id.to_bytes()});
+  }
+  ASSERT_TRUE(spool_->get_database().get_tombstones().lift_image("lifted", "1.4").is_ok());
+
+  spool_.reset();
+  ASSERT_TRUE(write_file_durably(directory_ / kSpoolFileName, backup).is_ok());
+  reopen_spool();  // As by a gateway that lacks the tombstones.
+  ASSERT_EQ(send_scans(), ids);
+  open_file();
+  end_pending_requests();
+  EXPECT_FALSE(has_request(ids[2]));  // A gateway with its tombstone refuses the resend.
+  ASSERT_TRUE(has_request(ids[3]) && has_request(ids[4]));
+  EXPECT_EQ(spool_->read_request(ids[0])->state, RequestState::kSucceeded);
+  ASSERT_TRUE(spool_->get_reports().release_all_holds().is_ok());
+  EXPECT_THAT(deliver_reports(), ::testing::IsEmpty());
+  for (const RequestId& id : {ids[0], ids[1], ids[3]}) {
+    EXPECT_TRUE(spool_->get_reports().release_hold(id).is_ok());
+  }
+  reopen_spool();
+  open_file();
+  EXPECT_THAT(deliver_reports(), ::testing::UnorderedElementsAre("1.1", "1.2", "1.4"));
 }
 
 TEST(DefaultTombstoneFileTest, IsOutsideTheDataDirectory) {

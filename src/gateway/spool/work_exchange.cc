@@ -198,7 +198,7 @@ void poll_requests(Transaction& transaction, const WorkReport& report, WorkAssig
     transaction.receive_rows();
   }
   for (const auto& [id, priority] : report.running_requests) {
-    if (!priorities[id].empty() && priorities[id][0][0].integer != uint64_t(priority)) {
+    if (priorities[id].empty() || priorities[id][0][0].integer != uint64_t(priority)) {
       assignment.raised_ids.push_back(id);
     }
   }
