@@ -314,7 +314,6 @@ def test_failure_stays_explicit_after_a_change_of_the_files_owner(gateway):
         assert gateway.wait_for_result(request_id)["status"] == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result is in no file")
 def test_restored_request_that_had_succeeded_never_shows_failed(gateway):
     request_id, gateway.cluster.database_url = stop_with_expiring_request(gateway), None
     restore_snapshot = take_snapshot(gateway)
@@ -324,7 +323,9 @@ def test_restored_request_that_had_succeeded_never_shows_failed(gateway):
     restore_snapshot(includes_watermark=True)
     run_spool_command(gateway, "mark-restored")
     with run_unready_gateway(gateway):
-        assert gateway.wait_for_result(request_id)["status"] != "failed"
+        wait_until(lambda: gateway.send_request(f"/v1/requests/{request_id}").json.get("status") != "pending", 120)
+        response = gateway.send_request(f"/v1/requests/{request_id}")
+        assert (response.status, "was succeeded" in response.json["error"]) == (410, True)
 
 
 @contextlib.contextmanager

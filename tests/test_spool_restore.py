@@ -300,7 +300,8 @@ def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path, former_entr
     gateway.run_requests_command("cancel", "--patient-id", "ENDED")
     if former_entry_index is not None:
         log_file.write_text(re.sub(f'"ended_count": ?{former_entry_index},', "", log_file.read_text()))
-        gateway.tombstone_file.unlink()
+        for path in list(gateway.tombstone_file.parent.glob(f"{gateway.tombstone_file.name}*")):
+            path.unlink()  # 0.2.0 had no request log either.
     restore_spool(gateway, backup_directory)
     assert [request["status"] for request in list_requests(gateway)] == statuses
     assert list_hold_causes(gateway) == deliver_reports(gateway) == []
@@ -541,7 +542,9 @@ def test_move_keeps_the_mark_of_a_restore(gateway, request, is_moved):
             spool.execute(expiry)
     with run_unready_gateway(gateway):
         gateway.send_request("/v1/reports/release", method="POST")
-        assert "an earlier result of this request remains valid" in gateway.wait_for_result(request_id)["error"]
+        wait_until(lambda: gateway.send_request(f"/v1/requests/{request_id}").json.get("status") != "pending", 120)
+        response = gateway.send_request(f"/v1/requests/{request_id}")
+        assert (response.status, "was succeeded" in response.json["error"]) == (410, True)
         for _ in range(2):
             held_reports = gateway.send_request("/v1/reports/held").json["reports"]
             assert [report["request_id"] for report in held_reports] == [request_id]

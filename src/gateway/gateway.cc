@@ -6,6 +6,7 @@
 #include "gateway/http/stow.h"
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/recovery/spool_transfer.h"
+#include "gateway/spool/lost_requests.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -42,6 +43,9 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
   TWINFER_RETURN_IF_ERROR(
       open_tombstone_file(spool->get_database(), config.spool.tombstone_file, config.service.access_log_file));
+  TWINFER_ASSIGN_OR_RETURN(auto request_log, RequestLog::open_file(get_request_log_path(config.spool.tombstone_file),
+                                                                   config.spool.retention));
+  TWINFER_RETURN_IF_ERROR(apply_request_log(spool->get_database(), *request_log));
   TWINFER_ASSIGN_OR_RETURN(const SpoolUsage usage, spool->run_maintenance());
   if (spool->is_shared() && !usage.is_replicated) {
     spdlog::warn("the database has no synchronous standby, so confirmed scans are lost with its machine");
@@ -51,8 +55,8 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   TWINFER_ASSIGN_OR_RETURN(auto client, client::Client::create(loop, network, get_system_random(), verifier,
                                                                cluster_owner.get_cluster().pairs, config.client));
   client->follow_pair_updates(cluster_owner, config.node.identity.name);
-  std::unique_ptr<Gateway> gateway(
-      new Gateway(config, loop, disk_executor, metrics, cluster_owner, std::move(spool), std::move(client)));
+  std::unique_ptr<Gateway> gateway(new Gateway(config, loop, disk_executor, metrics, cluster_owner, std::move(spool),
+                                               std::move(request_log), std::move(client)));
   TWINFER_RETURN_IF_ERROR(gateway->service_.get_access_log().create_file());
   TWINFER_ASSIGN_OR_RETURN(gateway->certificates_, InterfaceCertificates::load_files(config));
   gateway->certificates_.export_metrics(metrics);
@@ -71,12 +75,14 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
 
 Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor, prometheus::Registry& metrics,
                  config::ClusterOwner& cluster_owner, std::shared_ptr<Spool> spool,
-                 std::unique_ptr<client::Client> client)
+                 std::unique_ptr<RequestLog> request_log, std::unique_ptr<client::Client> client)
     : config_(config),
       loop_(loop),
       disk_executor_(disk_executor),
       cluster_owner_(cluster_owner),
       spool_(std::move(spool)),
+      request_log_(std::move(request_log)),
+      request_log_maintenance_(start_request_log_maintenance(spool_->get_database(), *request_log_)),
       client_(std::move(client)),
       pair_update_cache_(cluster_owner),
       record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),
@@ -84,7 +90,7 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
                       get_cache_directory().empty() ? config.spool.data_directory : get_cache_directory()),
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
-      service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
+      service_(config.service, loop, disk_executor, *client_, decoders_, spool_, *request_log_, telemetry_),
       dicom_intake_(create_intake_options(config_.dicom), service_, metrics),
       delivery_service_(config_.dicom, *spool_, service_.get_access_log(), metrics),
       http_server_(
@@ -120,6 +126,7 @@ Status Gateway::start_interfaces(prometheus::Registry& metrics) {
                                 config_.node.identity.name,
                                 config_.default_model,
                                 config_.synchronous_timeout};
+  add_lost_request_routes(http_server_, context);
   add_upload_routes(http_server_, context);
   add_inference_protocol_routes(http_server_, context);
   add_report_routes(http_server_, context);
@@ -141,6 +148,7 @@ Status Gateway::check_readiness() const {
   if (const Status health = spool_->get_database().get_health(); !health.is_ok()) {
     return add_context(health.get_error(), "the spool fails");
   }
+  TWINFER_RETURN_IF_ERROR(request_log_->get_health());
   const client::PairPool& pool = client_->get_pair_pool();
   Status readiness = pool.describe_unavailability();
   for (const client::PairChannel* channel : pool.get_channels()) {
@@ -162,7 +170,7 @@ void Gateway::publish_state() {
   state.listed_pair_ids = pool.list_pair_ids();
   state.spool_limit_bytes = config_.spool.limit_bytes;
   state.result_limit_bytes = config_.spool.result_limit_bytes;
-  state.is_spool_healthy = spool_->get_database().get_health().is_ok();
+  state.is_spool_healthy = spool_->get_database().get_health().is_ok() && request_log_->get_health().is_ok();
   state.is_spool_damaged = spool_->get_database().is_damaged();
   state.lacks_standby = spool_->is_shared() && !spool_usage_.is_replicated;
   for (const Priority priority : kPriorities) {

@@ -35,7 +35,8 @@ class Gateway {
 
  private:
   Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor, prometheus::Registry& metrics,
-          config::ClusterOwner& cluster_owner, std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client);
+          config::ClusterOwner& cluster_owner, std::shared_ptr<Spool> spool, std::unique_ptr<RequestLog> request_log,
+          std::unique_ptr<client::Client> client);
 
   Status start_interfaces(prometheus::Registry& metrics);
   Status start_dicom_threads(prometheus::Registry& metrics);
@@ -48,6 +49,8 @@ class Gateway {
   Executor& disk_executor_;
   config::ClusterOwner& cluster_owner_;
   const std::shared_ptr<Spool> spool_;
+  const std::unique_ptr<RequestLog> request_log_;
+  const std::jthread request_log_maintenance_;
   const std::unique_ptr<client::Client> client_;
   PairUpdateCache pair_update_cache_;
   RecordStorage record_storage_;

@@ -89,6 +89,7 @@ struct RequestRecord {
   bool is_out_of_range = false;             // With kSucceeded. The request then has no scores.
   bool is_range_unchecked = false;          // With kSucceeded. A release before 0.3.0 has stored the result.
   Error error{};                            // With kFailed.
+  bool has_lost_success = false;            // It had succeeded before a restore made it pending again.
 };
 
 // Accompanies the scores of a record with `is_range_unchecked`.

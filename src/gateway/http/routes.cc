@@ -69,43 +69,37 @@ Status authorize_change(const RouteContext& context, const HttpRequest& request,
   return {};
 }
 
-void record_read(const AccessLog& access_log, const Caller& caller, const RequestRecord& record) {
-  if (record.state != RequestState::kPending) {
-    access_log.record_event(caller, {"read", {record.id}});
-  }
-}
-
 HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& request, const RequestRecord& record,
                                 Duration timeout, std::function<HttpResponse(const RequestRecord&)> create_response) {
-  const AccessLog& access_log = context.service.get_access_log();
+  const auto disclose_record = [&service = context.service, caller = request.caller,
+                                create_response = std::move(create_response)](const RequestRecord& current) {
+    service.record_read(caller, current);
+    return current.state == RequestState::kFailed && current.has_lost_success
+               ? make_loss_response(current.id, RequestState::kSucceeded)
+               : create_response(current);
+  };
   if (record.state != RequestState::kPending || timeout == Duration::zero()) {
-    record_read(access_log, request.caller, record);
-    return create_response(record);
+    return disclose_record(record);
   }
   // The request is accepted, so the client gets `record` after the timeout even if the spool cannot be read.
   // The time to format an outcome depends on its values, so the event loop, which submits scans, only passes it on.
-  const auto send_outcome = [&access_log, caller = request.caller, claimant = request.claimant,
-                             responder = request.responder, run_on_thread = request.run_on_thread,
-                             create_response](const RequestService::SharedOutcome& outcome) {
+  const auto send_outcome = [claimant = request.claimant, responder = request.responder,
+                             run_on_thread = request.run_on_thread,
+                             disclose_record](const RequestService::SharedOutcome& outcome) {
     const Result<RequestRecord>& current = *outcome;
     if (current.is_ok() ? current->state == RequestState::kPending : current.get_error().code != ErrorCode::kNotFound) {
       return;
     }
     responder->cancel_tasks();
-    run_on_thread(claimant, [&access_log, caller, responder, create_response, outcome] {
-      responder->send_response(catch_handler_exception([&] {
-        if (!outcome->is_ok()) {
-          return make_error_response(outcome->get_error());
-        }
-        record_read(access_log, caller, **outcome);
-        return create_response(**outcome);
-      }));
+    run_on_thread(claimant, [responder, disclose_record, outcome] {
+      responder->send_response(catch_handler_exception(
+          [&] { return outcome->is_ok() ? disclose_record(**outcome) : make_error_response(outcome->get_error()); }));
     });
   };
   request.wait_timeout = timeout;
   request.subscription = context.service.watch_request(record.id, send_outcome);
   send_outcome(std::make_shared<const Result<RequestRecord>>(context.service.read_request(record.id)));
-  return create_response(record);
+  return disclose_record(record);
 }
 
 void mark_replay(bool is_duplicate, HttpResponse& response) {

@@ -31,6 +31,8 @@ void add_report_routes(HttpServer& server, const RouteContext& context);
 void add_patient_routes(HttpServer& server, const RouteContext& context);
 // /v1/reports/misfiled and unchecked.
 void add_recheck_routes(HttpServer& server, const RouteContext& context);
+// /v1/requests/lost. Precedes add_upload_routes(), which would take that name for an id.
+void add_lost_request_routes(HttpServer& server, const RouteContext& context);
 // /v1/canaries...
 void add_canary_routes(HttpServer& server, const RouteContext& context);
 // /v1/statistics.
@@ -58,8 +60,10 @@ Status check_administrator(const RouteContext& context, const HttpRequest& reque
 // The same, and kUnavailable if the client has closed the connection: it may have repeated the command at another
 // gateway, and this copy must not act on what came later.
 Status authorize_change(const RouteContext& context, const HttpRequest& request, std::string_view action);
-// Precedes every response that holds the outcome of `record`. respond_when_ended() calls it.
-void record_read(const AccessLog& access_log, const Caller& caller, const RequestRecord& record);
+// The status 410, for a confirmed request or outcome that a restore has lost.
+HttpResponse make_loss_response(RequestId id, RequestState last_state);
+// The response for an `error` of RequestService::read_request(), which may show such a loss.
+Result<HttpResponse> explain_read_error(const RouteContext& context, RequestId id, const Error& error);
 // Returns the response for `record`. If that is pending, the server instead sends the response for the ended request
 // if it ends within `timeout`. No thread waits meanwhile.
 HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& request, const RequestRecord& record,

@@ -35,7 +35,7 @@ HttpResponse make_acceptance_response(const RequestRecord& record, int status, c
 
 Result<HttpResponse> submit_upload(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance, accept_upload(context, request));
-  record_read(context.service.get_access_log(), request.caller, acceptance.record);
+  context.service.record_read(request.caller, acceptance.record);
   return make_acceptance_response(acceptance.record, 202, get_location(request, acceptance), acceptance.is_duplicate);
 }
 
@@ -59,7 +59,11 @@ Result<HttpResponse> poll_request(const RouteContext& context, HttpRequest& requ
     return make_error(ErrorCode::kInvalidArgument, "wait_s is '{}', expected a number from 0 to {}", wait_text,
                       kMaxWaitSeconds);
   }
-  TWINFER_ASSIGN_OR_RETURN(const RequestRecord record, context.service.read_request(id));
+  const Result<RequestRecord> stored = context.service.read_request(id);
+  if (!stored.is_ok()) {
+    return explain_read_error(context, id, stored.get_error());
+  }
+  const RequestRecord& record = *stored;
   wait_s = request.has_waited ? 0 : wait_s;
   if (record.state == RequestState::kPending && wait_s > 0) {
     request.repeats_after_wait = true;  // Another gateway may end the request while this one cannot read the spool.
@@ -83,7 +87,7 @@ Result<HttpResponse> render_overlay(const RouteContext& context, HttpRequest& re
     context.service.get_access_log().record_event(request.caller, {"read", {id}, "denied"});
     return picture.get_error();
   }
-  record_read(context.service.get_access_log(), request.caller, record);
+  context.service.record_read(request.caller, record);
   return HttpResponse{200, "image/png", *std::move(picture)};
 }
 

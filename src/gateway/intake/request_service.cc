@@ -100,12 +100,13 @@ class ScanDecoder {
 
 RequestService::RequestService(const ServiceOptions& options, EventLoop& loop, Executor& disk_executor,
                                client::Client& client, imaging::DecoderPool& decoders, std::shared_ptr<Spool> spool,
-                               Telemetry& telemetry)
+                               RequestLog& request_log, Telemetry& telemetry)
     : options_(options),
       loop_(loop),
       client_(client),
       decoders_(decoders),
       spool_(std::move(spool)),
+      request_log_(request_log),
       telemetry_(telemetry),
       decoder_quota_(options.decoder_process_count),
       access_log_(options.access_log_file, options.is_access_log_in_data_directory),
@@ -218,7 +219,37 @@ RequestService::Acceptances RequestService::run_submission(const Submission& sub
     }
     --submission_count_;
   }));
+  sync_acceptances(acceptances);
   return acceptances;
+}
+
+void RequestService::sync_acceptances(Acceptances& acceptances) {
+  Status status = request_log_.get_health();
+  for (const Result<Acceptance>& acceptance : acceptances) {
+    if (status.is_ok() && acceptance.is_ok()) {
+      request_log_.add_record(acceptance->record);
+    }
+  }
+  if (status.is_ok() && std::ranges::any_of(acceptances, &Result<Acceptance>::is_ok)) {
+    status = request_log_.sync_records();
+  }
+  for (Result<Acceptance>& acceptance : acceptances) {
+    if (acceptance.is_ok() && !status.is_ok()) {
+      acceptance = status.get_error();
+    }
+  }
+}
+
+// The gateway is unready while the log fails, but withholds no result.
+void RequestService::record_read(const Caller& caller, const RequestRecord& record) {
+  if (record.state == RequestState::kPending) {
+    return;
+  }
+  if (request_log_.get_health().is_ok()) {
+    request_log_.add_record(record);
+    std::ignore = request_log_.sync_records();
+  }
+  access_log_.record_event(caller, {"read", {record.id}});
 }
 
 NewRequest RequestService::create_request(const Submission& submission, const std::string& model_name,
@@ -264,6 +295,7 @@ Result<Acceptance> RequestService::accept_upload(const Submission& submission, B
   if (is_draining_) {
     return make_draining_error();
   }
+  TWINFER_RETURN_IF_ERROR(request_log_.get_health());
   NewRequest request = create_request(submission, submission.model_name, contents);
   const auto add_file_identifiers = [&]() -> Status {
     if (file != nullptr && imaging::is_dicom(file->get_contents())) {
@@ -366,6 +398,7 @@ void RequestService::handle_assignment(WorkAssignment& assignment) {
     }
   };
   for (RequestRecord& record : assignment.stored_records) {
+    request_log_.add_record(record);
     telemetry_.record_outcome(record);
     spool_->get_statistics().count_outcome(record);
     const RequestId id = record.id;

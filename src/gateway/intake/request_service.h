@@ -9,6 +9,7 @@
 #include "gateway/core/resource_quota.h"
 #include "gateway/evaluation/dispatcher.h"
 #include "gateway/intake/telemetry.h"
+#include "gateway/spool/request_log.h"
 #include "imaging/file_decoder.h"
 
 namespace twinfer::gateway {
@@ -56,7 +57,8 @@ class RequestService {
   using EndCallback = std::function<void(const SharedOutcome&)>;
 
   RequestService(const ServiceOptions& options, EventLoop& loop, Executor& disk_executor, client::Client& client,
-                 imaging::DecoderPool& decoders, std::shared_ptr<Spool> spool, Telemetry& telemetry);
+                 imaging::DecoderPool& decoders, std::shared_ptr<Spool> spool, RequestLog& request_log,
+                 Telemetry& telemetry);
 
   // Each call of the decoders waits for the share of `claimant`, which outlives the result.
   imaging::FileDecoder open_file(std::string_view file_contents, const Claimant& claimant);
@@ -90,6 +92,9 @@ class RequestService {
   // event loop's thread and must not block or release a handle. It does not run after the handle's destruction.
   [[nodiscard]] std::shared_ptr<void> watch_request(RequestId id, EndCallback on_ended);
 
+  // Precedes every response that holds the outcome of `record`.
+  void record_read(const Caller& caller, const RequestRecord& record);
+
   // For a message whose head has just been read. The caller sets `is_abandoned`. Does not block.
   Receipt create_receipt();
   Spool& get_spool() { return *spool_; }
@@ -118,6 +123,8 @@ class RequestService {
 
   // Counts and logs the results of `accept_requests`, and tells the dispatcher.
   Acceptances run_submission(const Submission& submission, const std::function<Acceptances()>& accept_requests);
+  // Replaces each acceptance by an error unless the request log durably has it.
+  void sync_acceptances(Acceptances& acceptances);
   NewRequest create_request(const Submission& submission, const std::string& model_name, Bytes contents = {}) const;
   Status prepare_request(const Submission& submission, const InputDecoder& decode_input, NewRequest& request);
   // For an interface without instances. `file` is null for a tensor.
@@ -133,6 +140,7 @@ class RequestService {
   client::Client& client_;
   imaging::DecoderPool& decoders_;
   const std::shared_ptr<Spool> spool_;
+  RequestLog& request_log_;
   Telemetry& telemetry_;
   ResourceQuota decoder_quota_;
   AccessLog access_log_;

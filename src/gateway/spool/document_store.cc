@@ -37,11 +37,13 @@ void DocumentStore::store_document(Transaction& transaction, std::string_view ki
 
 std::map<std::string, std::string> DocumentStore::load_documents(Transaction& transaction, std::string_view kind,
                                                                  std::string_view first_key,
-                                                                 std::optional<std::string_view> end_key) {
+                                                                 std::optional<std::string_view> end_key,
+                                                                 size_t max_count) {
   std::map<std::string, std::string> documents;
-  for (const SqlRow& row :
-       transaction.query_rows("SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name >= ?2 AND name < ?3",
-                              {kind, encode_key(first_key), end_key ? encode_key(*end_key) : kAboveEveryKey})) {
+  for (const SqlRow& row : transaction.query_rows(
+           "SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name >= ?2 AND name < ?3 "
+           "ORDER BY name LIMIT ?4",
+           {kind, encode_key(first_key), end_key ? encode_key(*end_key) : kAboveEveryKey, max_count})) {
     if (std::optional<std::string> value = open_document(transaction, row)) {
       documents[row[1].bytes.substr(1)] = *std::move(value);
     }

@@ -43,7 +43,8 @@ class DocumentStore {
   // By key, from `first_key` on, and before `end_key`.
   static std::map<std::string, std::string> load_documents(Transaction& transaction, std::string_view kind,
                                                            std::string_view first_key,
-                                                           std::optional<std::string_view> end_key = {});
+                                                           std::optional<std::string_view> end_key = {},
+                                                           size_t max_count = INT64_MAX);
   static void remove_documents_before(Transaction& transaction, std::string_view kind, std::string_view end_key);
   static void store_document(Transaction& transaction, std::string_view kind, std::string_view key,
                              std::string_view value);

@@ -271,6 +271,11 @@ std::string SpoolDatabase::get_report_outage(const std::string& destination) con
   return position == report_outages_.end() ? "" : position->second;
 }
 
+uint64_t SpoolDatabase::get_timeline_id() const {
+  const std::lock_guard lock(mutex_);
+  return timeline_id_;
+}
+
 SpoolPosition SpoolDatabase::get_position() const {
   const std::lock_guard lock(mutex_);
   return {watermark_.event_count, committed_clock_us_};
@@ -362,6 +367,7 @@ void SpoolDatabase::record_position(const Transaction& transaction) {
   const bool is_same_spool = state.spool_id() == watermark_.spool_id;
   watermark_ = {state.spool_id(), std::max(state.event_count(), is_same_spool ? watermark_.event_count : 0)};
   committed_clock_us_ = std::max(state.clock_us(), transaction.is_exclusive() ? 0 : committed_clock_us_);
+  timeline_id_ = state.timeline_id();
   report_outages_ = {state.report_outages().begin(), state.report_outages().end()};
 }
 

@@ -66,7 +66,8 @@ class SpoolDatabase {
   void check_recovery();
   void update_watermark_file();
   Watermark get_watermark() const;
-  // These two are as of the last transaction, and do not block.
+  // These three are as of the last transaction, and do not block.
+  uint64_t get_timeline_id() const;
   SpoolPosition get_position() const;
   std::string get_report_outage(const std::string& destination) const;
   const SpoolKey& get_key() const { return key_; }
@@ -130,6 +131,7 @@ class SpoolDatabase {
   std::chrono::steady_clock::time_point disk_error_time_;
   std::optional<TimePoint> call_start_time_;  // Of monitor_call().
   uint64_t committed_clock_us_ = 0;
+  uint64_t timeline_id_ = 0;
   std::map<std::string, std::string> report_outages_;
   std::condition_variable connection_released_;
   std::vector<std::unique_ptr<Transaction>> idle_transactions_;

@@ -1,0 +1,186 @@
+#include "gateway/spool/lost_requests.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/spool/document_store.h"
+#include "gateway/spool/request_changes.h"
+#include "gateway/spool/tombstone_store.h"
+
+namespace twinfer::gateway {
+namespace {
+
+// The key is the request's id in hexadecimal, and the value a wire::LostRequest.
+constexpr std::string_view kLostRequestKind = "lost request";
+// Its one document is a wire::LostRequest with the time at which the last loss was found.
+constexpr std::string_view kLastLossKind = "last loss";
+constexpr size_t kLogEntryBatchSize = 256;
+constexpr Duration kLogMaintenanceInterval = std::chrono::seconds(1);
+
+WallTime get_database_time(const Transaction& transaction) {
+  return WallTime(WallTime::duration(transaction.get_state().database_time_us()));
+}
+
+std::optional<LostRequest> parse_lost_request(RequestId id, const std::optional<std::string>& document) {
+  wire::LostRequest stored;
+  if (!document || !stored.ParseFromString(*document)) {
+    return std::nullopt;
+  }
+  return LostRequest{id, RequestState(stored.state()), WallTime(WallTime::duration(stored.time_us()))};
+}
+
+std::string serialize_lost_request(const LostRequest& request) {
+  wire::LostRequest stored;
+  stored.set_state(uint32_t(request.state));
+  stored.set_time_us(request.time.time_since_epoch().count());
+  return stored.SerializeAsString();
+}
+
+std::optional<LostRequest> load_lost_request(Transaction& transaction, RequestId id) {
+  return parse_lost_request(id, DocumentStore::load_document(transaction, kLostRequestKind, id.to_hex()));
+}
+
+// Returns whether the loss is new. Another gateway may have logged only the acceptance, or only the end.
+bool store_lost_request(Transaction& transaction, const RequestLogEntry& entry) {
+  const std::optional<LostRequest> known = load_lost_request(transaction, entry.id);
+  if (!known || (known->state == RequestState::kPending && entry.state != RequestState::kPending)) {
+    DocumentStore::store_document(transaction, kLostRequestKind, entry.id.to_hex(),
+                                  serialize_lost_request({entry.id, entry.state, entry.time}));
+  }
+  return !known;
+}
+
+void restore_logged_outcome(Transaction& transaction, const RequestLogEntry& entry) {
+  std::optional<RequestRow> row = lock_row(transaction, entry.id.to_bytes());
+  if (!row || !row->stored) {
+    return;
+  }
+  if (entry.state == RequestState::kSucceeded) {
+    row->stored->set_has_lost_success(true);
+    row->stored->set_is_outcome_lost(true);
+  } else if (row->pending) {
+    end_request(transaction, *row,
+                Error{ErrorCode::kDataLoss, "the request had failed before a restore of the spool; submit it again"});
+  }
+  save_row(transaction, *row);
+}
+
+struct LogBatchOutcome {
+  size_t new_loss_count = 0;
+  bool is_last = false;
+};
+
+// A restore loses the newest events. So the spool has everything before a batch that it has whole, unless that batch
+// follows a restore to which the log was not applied.
+LogBatchOutcome apply_log_batch(Transaction& transaction, const TombstoneStore& tombstones, Duration retention,
+                                uint64_t applied_timeline_id, std::span<const RequestLogEntry> entries) {
+  std::vector<SqlRows> rows(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    transaction.send_query(rows[index], "SELECT end_number IS NOT NULL FROM requests WHERE id = ?1",
+                           {entries[index].id.bytes});
+  }
+  transaction.receive_rows();
+  const WallTime now = get_database_time(transaction);
+  const WallTime restore_time(WallTime::duration(transaction.get_state().restore_time_us()));
+  LogBatchOutcome outcome;
+  bool is_batch_whole = true;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const RequestLogEntry& entry = entries[index];
+    const bool is_absent = rows[index].empty();
+    const bool lacks_outcome = !is_absent && rows[index][0][0].integer == 0 && entry.state != RequestState::kPending;
+    if (lacks_outcome) {
+      restore_logged_outcome(transaction, entry);
+    } else if (is_absent && now < entry.expiry_time && now - entry.time < retention &&
+               !tombstones.is_request_erased(entry.id.to_bytes())) {
+      outcome.new_loss_count += size_t(store_lost_request(transaction, entry));
+    }
+    is_batch_whole &= !is_absent && !lacks_outcome;
+  }
+  if (outcome.new_loss_count > 0) {
+    DocumentStore::store_document(transaction, kLastLossKind, "", serialize_lost_request({.time = now}));
+  }
+  const bool follows_restore =
+      transaction.get_state().timeline_id() != applied_timeline_id && entries.front().time >= restore_time;
+  outcome.is_last = (is_batch_whole && !follows_restore) || now - entries.back().time >= retention;
+  return outcome;
+}
+
+void delete_expired_losses(Transaction& transaction, Duration retention) {
+  const std::optional<LostRequest> last_loss =
+      parse_lost_request({}, DocumentStore::load_document(transaction, kLastLossKind, ""));
+  if (last_loss && get_database_time(transaction) - last_loss->time > retention) {
+    DocumentStore::remove_documents_before(transaction, kLostRequestKind, "g");
+    DocumentStore::remove_documents_before(transaction, kLastLossKind, "g");
+  }
+}
+
+}  // namespace
+
+Status apply_request_log(SpoolDatabase& database, RequestLog& log) {
+  TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
+    delete_expired_losses(transaction, log.get_retention());
+    return Status();
+  }));
+  const uint64_t timeline_id = database.get_timeline_id();
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t applied_timeline_id, log.read_timeline_id());
+  size_t loss_count = 0;
+  for (std::optional<RequestLogEntry> last_entry;;) {
+    TWINFER_ASSIGN_OR_RETURN(const auto entries, log.list_entries(last_entry, kLogEntryBatchSize));
+    if (entries.empty()) {
+      break;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const LogBatchOutcome outcome,
+                             database.run_write([&](Transaction& transaction) -> Result<LogBatchOutcome> {
+                               return apply_log_batch(transaction, database.get_tombstones(), log.get_retention(),
+                                                      applied_timeline_id, entries);
+                             }));
+    loss_count += outcome.new_loss_count;
+    if (outcome.is_last) {
+      break;
+    }
+    last_entry = entries.back();
+  }
+  if (loss_count > 0) {
+    spdlog::error("the spool lacks {} requests that this gateway has confirmed; see /v1/requests/lost", loss_count);
+  }
+  return log.store_timeline_id(timeline_id);
+}
+
+Result<std::optional<LostRequest>> find_lost_request(SpoolDatabase& database, RequestId id) {
+  return database.run_read([&](Transaction& transaction) -> Result<std::optional<LostRequest>> {
+    return database.get_tombstones().is_request_erased(id.to_bytes()) ? std::nullopt
+                                                                      : load_lost_request(transaction, id);
+  });
+}
+
+Result<std::vector<LostRequest>> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
+                                                    size_t max_count) {
+  return database.run_read([&](Transaction& transaction) -> Result<std::vector<LostRequest>> {
+    std::vector<LostRequest> requests;
+    for (const auto& [key, document] : DocumentStore::load_documents(
+             transaction, kLostRequestKind, after_id ? after_id->to_hex() + '0' : "", std::nullopt, max_count)) {
+      TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(key));
+      if (const std::optional<LostRequest> request = parse_lost_request(id, document)) {
+        requests.push_back(*request);
+      }
+    }
+    return requests;
+  });
+}
+
+std::jthread start_request_log_maintenance(SpoolDatabase& database, RequestLog& log) {
+  return std::jthread([&database, &log](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any never_notified;
+    while (!never_notified.wait_for(lock, stop_token, kLogMaintenanceInterval,
+                                    [&] { return stop_token.stop_requested(); })) {
+      if (const Result<uint64_t> applied_id = log.read_timeline_id();
+          applied_id.is_ok() && *applied_id != database.get_timeline_id()) {
+        std::ignore = apply_request_log(database, log);  // The next round repeats it.
+      }
+      std::ignore = log.delete_expired_entries(database.get_time());  // The next write reports a failure.
+    }
+  });
+}
+
+}  // namespace twinfer::gateway

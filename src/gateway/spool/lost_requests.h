@@ -1,0 +1,29 @@
+// Makes a spool account for every request in a gateway's RequestLog. See journal/request-log.md.
+#pragma once
+
+#include "gateway/spool/request_log.h"
+#include "gateway/spool/spool_database.h"
+
+namespace twinfer::gateway {
+
+// A confirmed request that the spool lacks, although it is neither expired nor erased.
+struct LostRequest {
+  RequestId id;
+  RequestState state = RequestState::kPending;  // The last one that any gateway has logged.
+  WallTime time;                                // At which it reached that state.
+};
+
+// Lists the lost requests in the spool. A request that is pending there again, but had failed, fails again, and one
+// that had succeeded gets `has_lost_success`.
+Status apply_request_log(SpoolDatabase& database, RequestLog& log);
+
+Result<std::optional<LostRequest>> find_lost_request(SpoolDatabase& database, RequestId id);
+// Up to `max_count`, in the order of their ids.
+Result<std::vector<LostRequest>> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
+                                                    size_t max_count);
+
+// On a thread of its own, applies `log` after each restore that the running gateway sees, and deletes its expired
+// entries. The references outlive the result.
+[[nodiscard]] std::jthread start_request_log_maintenance(SpoolDatabase& database, RequestLog& log);
+
+}  // namespace twinfer::gateway
