@@ -175,6 +175,7 @@ def test_bad_file_names_its_cause(check_file, create_rows, scans, tmp_path):
         (join_rows([rows[0], [*rows[1][:3], "nan"]]), "row 3: column 4 is 'nan'"),
         (join_rows([row[:3] for row in rows], "image,a,b"), "2 numbers follow the image name"),
         (join_rows(rows, "image,normal,bacterial,virus"), "some of the labels, but not 'viral'"),
+        (join_rows(rows, "image,p_viral,p_normal,p_bacterial"), "none of the model's labels"),
         (join_rows(rows * 1000), "more than 10000 rows"),
     ]:
         assert expected in check_file(text).stderr

@@ -9,6 +9,7 @@
 #include "compiler/comparison.h"
 #include "compiler/compiler.h"
 #include "compiler/expected_scores_file.h"
+#include "compiler/image_finder.h"
 #include "imaging/scan_list.h"
 #include "model/model_file.h"
 
@@ -29,26 +30,30 @@ struct CompareOptions {
 struct TestSet {
   std::vector<std::filesystem::path> paths;
   std::vector<std::vector<double>> truths;  // For each scan, 0 or 1 per label. Empty without --truth.
+  std::vector<std::string> unlabelled_paths;  // The files of the directory that --truth omits.
 };
 
 Result<TestSet> read_test_set(const CompareOptions& options, std::span<const std::string> labels) {
-  TestSet test_set;
+  TWINFER_ASSIGN_OR_RETURN(const auto scans, imaging::list_scans({options.scan_directory}));
   if (options.truth_path.empty()) {
-    TWINFER_ASSIGN_OR_RETURN(test_set.paths, imaging::list_scans({options.scan_directory}));
-    return test_set;
+    return TestSet{scans};
   }
   auto rows =
       compiler::read_expected_scores(options.truth_path, options.scan_directory, labels, compiler::ScoreKind::kTruth);
   if (!rows.is_ok()) {
     return add_context(rows.get_error(), fmt::format("--truth {}", options.truth_path.string()));
   }
+  TestSet test_set;
+  std::set accounted_paths = {compiler::resolve_parent_directory(options.truth_path)};
   for (compiler::ExpectedScan& row : rows->scans) {
-    if (std::ranges::any_of(row.scores, [](double value) { return value != 0 && value != 1; })) {
-      return make_error(ErrorCode::kInvalidArgument, "--truth has {} for image {}, expected only 0 and 1",
-                        fmt::join(row.scores, ","), row.path.string());
-    }
+    accounted_paths.insert(compiler::resolve_parent_directory(row.path));
     test_set.paths.push_back(std::move(row.path));
     test_set.truths.push_back(std::move(row.scores));
+  }
+  for (const std::filesystem::path& scan : scans) {
+    if (!accounted_paths.contains(compiler::resolve_parent_directory(scan))) {
+      test_set.unlabelled_paths.push_back(scan.string());
+    }
   }
   return test_set;
 }
@@ -71,6 +76,10 @@ nlohmann::ordered_json describe_label(const TestSet& test_set, std::span<const S
         (test_set.truths[scan][label_index] == 1 ? positive_scores : negative_scores)
             .push_back((results[scan].*member)[label_index]);
       }
+    }
+    if (!test_set.truths.empty()) {
+      description["positive_count"] = positive_scores.size();
+      description["negative_count"] = negative_scores.size();
     }
     if (const std::optional<double> auc = compiler::compute_auc(positive_scores, std::move(negative_scores))) {
       description[key] = *auc;
@@ -101,6 +110,9 @@ nlohmann::ordered_json describe_comparison(const TestSet& test_set, std::span<co
                                         {"scans_above_tolerance", missed_scans},
                                         {"scans_out_of_range", out_of_range_scans},
                                         {"labels", nlohmann::ordered_json::object()}};
+  if (!test_set.truths.empty()) {
+    description["files_without_truth"] = test_set.unlabelled_paths;
+  }
   for (size_t index = 0; index < labels.size(); ++index) {
     description["labels"][labels[index]] = describe_label(test_set, results, index);
   }
@@ -119,12 +131,20 @@ void print_comparison(const nlohmann::ordered_json& description, double toleranc
   };
   print_scans("scans_above_tolerance", fmt::format("above the tolerance {}", tolerance));
   print_scans("scans_out_of_range", "out of range, and so without a score");
+  if (description.contains("files_without_truth")) {
+    print_scans("files_without_truth", "without a row in --truth, and so not compared");
+  }
   for (const auto& [label, values] : description["labels"].items()) {
-    const std::string aucs = values.contains("float_auc")
-                                 ? fmt::format(", AUC {:.5f} in float32 and {:.5f} compiled",
-                                               values["float_auc"].get<double>(), values["compiled_auc"].get<double>())
-                                 : "";
-    fmt::print("{}: largest error {:.5f}{}\n", label, values["max_error"].get<double>(), aucs);
+    fmt::print("{}: largest error {:.5f}", label, values["max_error"].get<double>());
+    if (values.contains("float_auc")) {
+      fmt::print(", AUC {:.5f} in float32 and {:.5f} compiled", values["float_auc"].get<double>(),
+                 values["compiled_auc"].get<double>());
+    }
+    if (values.contains("positive_count")) {
+      fmt::print(", {}of {} positive and {} negative scans", values.contains("float_auc") ? "" : "no AUC ",
+                 values["positive_count"].get<size_t>(), values["negative_count"].get<size_t>());
+    }
+    fmt::print("\n");
   }
 }
 

@@ -16,6 +16,7 @@
 #include "compiler/transposition.h"
 #include "compiler/tuning.h"
 #include "imaging/scan_list.h"
+#include "model/contract.h"
 #include "model/weight_norms.h"
 
 namespace twinfer::compiler {
@@ -185,7 +186,7 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
   }
   const std::string context = fmt::format("--expected-scores {}", options.expected_scores_path.string());
   const auto expected = read_expected_scores(options.expected_scores_path, calibration_directory,
-                                             list_checked_labels(manifest), ScoreKind::kPrediction);
+                                             list_checked_labels(manifest), model::has_placeholder_labels(manifest) ? ScoreKind::kUnnamedPrediction : ScoreKind::kPrediction);
   if (const Status status = expected.is_ok() ? check_float_scores(imported, options, *expected) : expected.get_error();
       !status.is_ok()) {
     return add_context(status.get_error(), context);

@@ -1,4 +1,4 @@
-// The CSV file of `--expected-scores`: image names and the scores that the vendor's own pipeline gives them.
+// The CSV files of `--expected-scores` and `--truth`: image names, with the vendor's own value for each label.
 #pragma once
 
 #include <filesystem>
@@ -21,14 +21,16 @@ struct ExpectedScores {
   double rounding_error = 0;
 };
 
-// kTruth: the values are 0 and 1, so a row of integers is data even if other cells have decimals.
-enum class ScoreKind : uint8_t { kPrediction, kTruth };
+enum class ScoreKind : uint8_t {
+  kPrediction,
+  kUnnamedPrediction,  // Of a model with placeholder labels, so a header may have any names.
+  kTruth,              // The values are 0 and 1. No score verifies a row's image, and each image counts once.
+};
 
-// An image's name is relative to the file, to `calibration_directory` or to the working directory, or is the name of
-// one file below `calibration_directory`. The columns are matched by name if a header has the labels, and by order
-// otherwise.
+// An image's name is relative to the file, to `scan_directory` or to the working directory, or ends like the path of
+// one file below `scan_directory`. The columns are matched by name, and by order only if they have none.
 Result<ExpectedScores> read_expected_scores(const std::filesystem::path& path,
-                                            const std::filesystem::path& calibration_directory,
+                                            const std::filesystem::path& scan_directory,
                                             std::span<const std::string> labels, ScoreKind kind);
 
 }  // namespace twinfer::compiler
