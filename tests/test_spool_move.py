@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,7 @@ from spool_operations import (
     create_rejection_note,
     deliver_reports,
     end_restore,
+    iterate_interruptions,
     list_hold_causes,
     read_start_error,
     refuse_all_reports,
@@ -375,3 +377,38 @@ def test_move_names_the_path_for_the_sqlite_key_and_keeps_equal_idempotency_keys
     assert [
         shared.submit_scan(scan, key=key).json.get("request_id") for scan in moving.scans for key in keys
     ] == request_ids
+
+
+@pytest.mark.parametrize(("column", "byte_index"), [("id", 5), ("number", 16)])
+def test_move_refuses_a_row_that_differs_from_its_indexes_until_the_spool_is_recovered(gateways, column, byte_index):
+    moving, shared = gateways
+    request_ids = [moving.submit_scan(moving.scans[0]).json["request_id"] for _ in range(BATCH_SIZE + 1)]
+    version = [moving.wait_for_result(request_id) for request_id in request_ids][0]["model_version"]
+    moving.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+    path, damaged_id = moving.data_directory / "spool.sqlite", request_ids[BATCH_SIZE - 1]
+    contents = bytearray(path.read_bytes())
+    # Only the table has the columns id, number and version_id side by side.
+    row_pattern = b"(?s)%b..?%b" % (re.escape(bytes.fromhex(damaged_id)), re.escape(bytes.fromhex(version)))
+    for offset in [match.start() for match in re.finditer(row_pattern, contents)]:
+        contents[offset + byte_index] ^= 0x40
+    path.write_bytes(contents)
+    set_database_url(moving, shared.database_url)
+    assert "twinfer spool recover" in run_spool_command(moving, "move", check=False).stderr
+    assert query_database(shared.database_url, "SELECT count(*) FROM requests") == "0"
+    assert (damaged_id in run_spool_command(moving, "recover", check=False).stdout) == (column == "id")
+    run_spool_command(moving, "move", check=False)
+    statuses = [shared.send_request(f"/v1/requests/{request_id}").status for request_id in request_ids]
+    assert statuses == [200] * (BATCH_SIZE - 1) + [500 if column == "id" else 200, 200]
+
+
+def test_move_that_is_killed_at_any_sync_and_repeated_holds_no_new_report(gateways):
+    moving, shared = gateways
+    moving.store_scans([create_scan(PatientID="MOVED")])
+    moving.cluster.kill_node("gateway0")
+    set_database_url(moving, shared.database_url)
+    for index, _ in enumerate(iterate_interruptions(moving, "move")):
+        repetition = run_spool_command(moving, "move", check=False)
+        assert repetition.returncode == 0 or "has already ended" in repetition.stderr
+        assert store_scan(shared, create_scan(index + 1, PatientID="LIVE")) == 200
+        assert "possible_replay" not in list_hold_causes(shared)
+    assert index > 0

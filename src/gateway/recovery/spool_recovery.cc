@@ -280,6 +280,7 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     wire::SpoolState& state = transaction.get_mutable_state();
     state.set_spool_id(spool.state ? previous_state.spool_id() : state.spool_id());
     state.set_commit_count(uint64_t(state.database_time_us()));  // Above that of every copy of the file.
+    state.set_is_replay_expected(!spool.state || previous_state.is_replay_expected());
     state.set_move_id(previous_state.move_id());
     *state.mutable_abandoned_move_ids() = previous_state.abandoned_move_ids();
     state.set_has_converted_tombstones(previous_state.has_converted_tombstones() && !summary.lacks_documents);

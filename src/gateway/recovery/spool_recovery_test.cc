@@ -165,6 +165,26 @@ TEST_F(SpoolRecoveryTest, RepetitionReportsTheLossOfAReportUntilTheSpoolIsOpened
   EXPECT_FALSE(recover_spool(options_)->has_unlisted_loss);
 }
 
+TEST_F(SpoolRecoveryTest, NewReportsStayHeldDuringAnOpenRestore) {
+  for (const bool is_state_damaged : {false, true}) {
+    for (const bool is_recovered : {false, true}) {
+      const std::string name = fmt::format("damaged {}, recovered {}", is_state_damaged, is_recovered);
+      add_request();
+      ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
+      spool_.reset();
+      if (is_state_damaged) {
+        const auto connection = *open_spool_connection(options_);
+        const auto damage_state = [&] { connection->execute_statement("UPDATE spool SET state = key_check"); };
+        ASSERT_TRUE(connection->run_transaction(damage_state).is_ok());
+      }
+      ASSERT_TRUE(!is_recovered || recover_spool(options_).is_ok());
+      reopen_spool();
+      add_request({.delivery_context = name, .identity = {name, name}});
+      EXPECT_THAT(deliver_reports(), ::testing::IsEmpty());
+    }
+  }
+}
+
 TEST_F(SpoolRecoveryTest, DamageThatAReadFindsRefusesEveryLaterWrite) {
   const RequestRecord record = add_request();
   ASSERT_TRUE(spool_->run_maintenance().is_ok());

@@ -9,6 +9,7 @@
 #include "gateway/evaluation/canary_service.h"
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/row_batches.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -50,7 +51,8 @@ RequestContents export_request(Transaction& transaction, const RequestRow& row, 
 // Advances `last_number`.
 std::vector<ExportedRequest> export_batch(Transaction& transaction, uint64_t& last_number, TransferSummary& summary) {
   std::vector<ExportedRequest> batch;
-  for (const RequestRow& row : load_rows(transaction, list_request_ids(transaction, last_number, kCopyBatchSize))) {
+  const std::vector<std::string> ids = list_request_ids(transaction, last_number, kCopyBatchSize);
+  for (const RequestRow& row : load_rows(transaction, select_first_batch(transaction, ids))) {
     last_number = row.event_number;
     RequestContents& contents = batch.emplace_back(ExportedRequest{last_number, {row.id}, !row.stored}).contents;
     if (!row.stored) {
@@ -187,6 +189,19 @@ Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t mo
   }
 }
 
+// The export finds and orders the requests by columns and indexes that nothing authenticates.
+Status check_exportability(Transaction& transaction) {
+  Status status = transaction.get_connection().check_integrity();
+  for (const SqlRow& row : transaction.query_rows(
+           "SELECT count(*), (SELECT count(DISTINCT number) FROM requests WHERE number > 0) FROM requests")) {
+    if (status.is_ok() && row[0].integer != row[1].integer) {
+      status = make_error(ErrorCode::kDataLoss, "{} requests have only {} distinct event numbers", row[0].integer,
+                          row[1].integer);
+    }
+  }
+  return status.is_ok() ? status : add_context(add_recovery_hint(status.get_error()), "cannot move the spool");
+}
+
 Result<wire::SpoolState> begin_move(Transaction& transaction) {
   if (transaction.get_state().move_id() == 0) {
     transaction.get_mutable_state().set_move_id(get_system_random().generate_uint64() | 1);
@@ -307,13 +322,18 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
                       source.get_error().message, (options.data_directory / kDefaultKeyFileName).string());
   }
   TWINFER_RETURN_IF_ERROR(source);
+  TWINFER_RETURN_IF_ERROR((*source)->get_database().run_read(&check_exportability));
   TWINFER_RETURN_IF_ERROR(open_tombstone_file((*source)->get_database(), options.tombstone_file, access_log_file));
   SpoolOptions target_options = options;
   target_options.data_directory.clear();  // Its watermark is the source's.
   TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(target_options));
   TWINFER_ASSIGN_OR_RETURN(const TransferSummary summary, copy_spool(**source, *target));
   TWINFER_RETURN_IF_ERROR((*source)->get_database().erase_deleted_rows());
-  save_watermark(options.data_directory, target->get_database().get_watermark(), /*is_synced=*/true);
+  // After an interruption, either spool would count as a restored copy beside the other's watermark.
+  if (std::filesystem::remove(options.data_directory / kWatermarkFileName, error); error) {
+    return make_error(ErrorCode::kIoFailure, "cannot delete {}: {}", kWatermarkFileName, error.message());
+  }
+  TWINFER_RETURN_IF_ERROR(sync_directory(options.data_directory));
   // The file is still locked, and its log is empty.
   std::filesystem::rename(path, path.string() + ".moved", error);
   if (error) {
@@ -321,6 +341,7 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
   }
   std::filesystem::remove(path.string() + "-wal", error);
   TWINFER_RETURN_IF_ERROR(sync_directory(options.data_directory));
+  save_watermark(options.data_directory, target->get_database().get_watermark(), /*is_synced=*/true);
   return summary;
 }
 

@@ -68,14 +68,19 @@ void repair_rows(Transaction& transaction) {
 }
 
 void rebuild_state(Transaction& transaction, const Watermark& watermark) {
-  spdlog::error("the spool's counters and clock are damaged, and are computed again");
+  spdlog::error(
+      "the spool's counters and clock are damaged, and are computed again; since a restore may be open, new reports "
+      "are held until POST /v1/reports/release?cause=possible_replay");
   storage::SqlConnection& connection = transaction.get_connection();
   wire::SpoolState& state = transaction.get_mutable_state();
   state.Clear();
   state.set_spool_id(watermark.spool_id != 0 ? watermark.spool_id : get_system_random().generate_uint64());
   state.set_storage_identity(connection.read_storage_identity("spool"));
   state.set_database_time_us(connection.read_unix_time().count());
-  state.set_restore_time_us(state.database_time_us());  // The damaged state may have had one.
+  // The damaged state may have had these three.
+  state.set_restore_time_us(state.database_time_us());
+  state.set_is_restore_open(true);
+  state.set_is_replay_expected(true);
   state.set_clock_us(std::max(query_integer(transaction, "max(retention_start_us)", "requests"),
                               query_integer(transaction, "max(due_us)", "reports WHERE refusal_count = 0")));
   state.set_event_count(
