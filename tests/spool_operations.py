@@ -153,7 +153,8 @@ def deliver_reports(gateway, deferred_count=0):
     """Returns the Patient IDs in the PACS, once every request has ended and every report is sent, held or deferred."""
     gateway.pacs.select_status = lambda _: SUCCESS
     for request in gateway.send_request("/v1/status").json["recent_requests"]:
-        gateway.wait_for_result(request["request_id"])
+        if request["status"] == "pending":
+            gateway.wait_for_result(request["request_id"])
     gateway.wait_for_outcomes()
     gateway.send_request("/v1/reports/retry", method="POST")
     wait_for_deferrals(gateway, deferred_count)

@@ -4,6 +4,7 @@ import io
 import json
 import re
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import highdicom
@@ -82,6 +83,32 @@ def test_no_scan_waits_for_the_printing_of_a_mask(twinfer_binary, start_cluster,
             finally:
                 lines = process.communicate()[0].splitlines()
     assert [json.loads(line)["status"] for line in lines] == ["succeeded"] * 3
+
+
+class ScansWaitForOutputError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ScansWaitForOutputError, reason="the backlog of unprinted results is bounded")
+def test_no_scan_waits_behind_a_backlog_of_unprinted_masks(twinfer_binary, start_cluster, write_model, tmp_path):
+    """The output's size depends on the results, so a wait for its reader shows the servers something of them."""
+    Image.fromarray(draw_scan()).save(scan := tmp_path / "scan.png")
+
+    def count_attempts():
+        return cluster.get_metric("pair0-party0", "twinfer_accepted_attempts_total")
+
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(write_model("masks", SEED))
+        command = [twinfer_binary, "infer", *[scan] * 20, "--cluster", cluster.file, "--model", "segmentation"]
+        with subprocess.Popen([*command, "--concurrency=1", "--json"], stdout=subprocess.PIPE) as process:
+            try:
+                wait_until(lambda: count_attempts() >= 16, 300)
+                time.sleep(10)
+                attempt_count = count_attempts()
+            finally:
+                process.kill()
+    if attempt_count < 20:
+        raise ScansWaitForOutputError
 
 
 def test_thread_that_submits_scans_computes_no_mask(twinfer_binary, start_cluster, write_model, tmp_path):

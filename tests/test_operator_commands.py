@@ -280,6 +280,13 @@ def test_the_audit_fails_if_an_export_lacks_one_record_or_one_short_session(star
         assert "a source lacks 1 records" in run_twinfer("audit", *exports, *flags, check=False).stderr
 
 
+def test_failed_export_leaves_no_file(twinfer_binary, tmp_path):
+    source = REPOSITORY / "tests/data/export_format3/operator0.export"
+    command = ["bash", "-c", 'trap "" XFSZ; ulimit -f 8; exec "$@"', "bash", twinfer_binary, "ledger", "export", source]
+    assert subprocess.run([*command, "--output", tmp_path / "new.export"], check=False).returncode == 1
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_the_daily_audit_fails_once_for_a_record_that_newer_exports_still_lack(start_cluster, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 10)
     exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]

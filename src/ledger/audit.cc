@@ -212,7 +212,18 @@ Status write_export(MergedSources& merged, const std::filesystem::path& path) {
   TWINFER_RETURN_IF_ERROR(write_export_summary(database, version, merged.time_us));
   TWINFER_RETURN_IF_ERROR(database.run_script(
       fmt::format("PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}", kExportFormat.magic, version)));
-  TWINFER_RETURN_IF_ERROR(database.copy_to_file("temp", path));
+  // A failed or interrupted export leaves no file that a merge would read.
+  const std::filesystem::path partial_path = path.string() + ".partial";
+  std::error_code error;
+  std::filesystem::remove(partial_path, error);
+  if (Status status = database.copy_to_file("temp", partial_path); !status.is_ok()) {
+    std::filesystem::remove(partial_path, error);
+    return status;
+  }
+  std::filesystem::rename(partial_path, path, error);
+  if (error) {
+    return make_error(ErrorCode::kIoFailure, "cannot rename {}: {}", partial_path.string(), error.message());
+  }
   return sync_directory(path.parent_path());
 }
 
