@@ -242,7 +242,12 @@ def test_destination_cannot_share_the_queue_of_the_pacs(site, run_twinfer):
 
 
 @pytest.mark.parametrize(
-    ("key", "cause"), [("finding_9.threshold=0.5", "names no label"), ("finding_0.priority=stat", "needs a threshold")]
+    ("key", "cause"),
+    [
+        ("finding_9.threshold=0.5", "names no label"),
+        ("finding_0.priority=stat", "needs a threshold"),
+        ("finding_0.threshold=40", "has the threshold 40"),
+    ],
 )
 def test_finding_that_could_never_apply_refuses_scans(run_twinfer, start_cluster, tmp_path, key, cause):
     with (

@@ -146,10 +146,7 @@ def test_report_does_not_start_after_a_cancellation_while_it_is_built(run_twinfe
         assert not gateway.pacs.offered_reports
 
 
-ONLY_ASSOCIATION = pytest.mark.xfail(raises=AssertionError, reason="the release occupies the only association")
-
-
-@pytest.mark.parametrize("max_association_count", [2, pytest.param(1, marks=ONLY_ASSOCIATION)])
+@pytest.mark.parametrize("max_association_count", [2, 1])
 def test_slow_releases_delay_no_report(gateway, max_association_count):
     def delay_release(event):
         if isinstance(event.primitive, pynetdicom.pdu_primitives.A_RELEASE):
@@ -162,7 +159,7 @@ def test_slow_releases_delay_no_report(gateway, max_association_count):
     gateway.pacs.server.bind(pynetdicom.evt.EVT_ACSE_RECV, delay_release)
     for index in range(3):
         gateway.store_scans([scan := create_scan(index)])
-        gateway.pacs.wait_for_report(scan, timeout_s=20)  # Below the timeout of a release.
+        gateway.pacs.wait_for_report(scan, timeout_s=20)
         wait_until(lambda: release_starts)
         time.sleep(0.6)  # Above the time after which an idle association is released.
 

@@ -7,6 +7,20 @@
 #include "spool.pb.h"
 
 namespace twinfer::gateway {
+namespace {
+
+bool has_probability_score(const model::Manifest& manifest, size_t label_index) {
+  for (size_t index = 0; index < manifest.outputs.size(); ++index) {
+    const size_t score_count = model::get_output_shape(manifest, index).get_element_count();
+    if (label_index < score_count) {
+      return manifest.outputs[index].has_probabilities() && manifest.outputs[index].score_functions.empty();
+    }
+    label_index -= score_count;
+  }
+  return false;
+}
+
+}  // namespace
 
 const ModelFindings& get_model_findings(const SiteFindings& findings, const std::string& model_name) {
   static const ModelFindings kNoFindings;
@@ -22,6 +36,10 @@ Result<SiteThresholds> resolve_site_thresholds(const SiteFindings& findings, con
       return make_error(ErrorCode::kUnavailable,
                         "[findings.{}.{}] names no label of the model, expected one of {:.400}", manifest.name, label,
                         fmt::to_string(fmt::join(manifest.labels, ", ")));
+    }
+    if (options.threshold > 1 && has_probability_score(manifest, index)) {
+      return make_error(ErrorCode::kUnavailable, "[findings.{}.{}] has the threshold {}, but its score is from 0 to 1",
+                        manifest.name, label, *options.threshold);
     }
     if (options.threshold) {
       thresholds[index] = *options.threshold;

@@ -30,8 +30,8 @@ using SiteThresholds = std::map<uint32_t, double>;            // By the label's 
 // Empty for a model without a table.
 const ModelFindings& get_model_findings(const SiteFindings& findings, const std::string& model_name);
 
-// kUnavailable if a table of the model could never take effect: its label is unknown, or it has a priority and neither
-// it nor the model has a threshold.
+// kUnavailable if a table of the model could never take effect: its label is unknown, its threshold exceeds any
+// probability, or it has a priority and neither it nor the model has a threshold.
 Result<SiteThresholds> resolve_site_thresholds(const SiteFindings& findings, const model::Manifest& manifest);
 
 // A copy of `version` whose manifest has `thresholds`, so that every output of a request uses them. Its id and its

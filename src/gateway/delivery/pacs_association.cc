@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kConnectionTimeoutS = 5;
 constexpr int kNegotiationTimeoutS = 30;
+constexpr int kReleaseTimeoutS = 1;
 constexpr Uint16 kResponseCommandBit = 0x8000;
 
 // A warning means that the PACS has stored the report, with changes. Some answer a second copy with "duplicate".
@@ -331,8 +332,9 @@ OFCondition PacsAssociation::receive_response(Uint16 command_field, Uint16 messa
   return EC_Normal;
 }
 
+// No operation is outstanding, so an abort loses nothing, and a late response would delay the next report.
 void PacsAssociation::release_association() {
-  const std::jthread timer = layer_.start_timer(std::chrono::seconds(kNegotiationTimeoutS));
+  const std::jthread timer = layer_.start_timer(std::chrono::seconds(kReleaseTimeoutS));
   if (ASC_releaseAssociation(association_).good()) {
     free_association();
   }

@@ -60,11 +60,18 @@ PacsClient::PacsClient(const DicomConfig& config, const Destination* destination
 }
 
 Status PacsClient::open_association() {
+  was_store_prompt_ = false;
   return stores_in_source_pacs_ ? opener_(store_association_.value()) : store_association_.value().open_association();
 }
 
 Status PacsClient::store_instance(DcmDataset& instance, std::chrono::seconds timeout) {
+  constexpr auto kPromptStoreDuration = std::chrono::milliseconds(250);
+  if (!was_store_prompt_ && query_association_ && query_association_->is_open()) {
+    query_association_->release_association();
+  }
+  const auto start_time = std::chrono::steady_clock::now();
   Status status = store_association_.value().store_instance(instance, timeout);
+  was_store_prompt_ = std::chrono::steady_clock::now() < start_time + kPromptStoreDuration;
   if (!is_open()) {  // No caller releases a closed client.
     release_association();
   }
@@ -72,9 +79,7 @@ Status PacsClient::store_instance(DcmDataset& instance, std::chrono::seconds tim
 }
 
 Result<QueryAnswer> PacsClient::send_query(DcmDataset& query, std::chrono::seconds timeout, size_t max_match_count) {
-  if (query_association_ && !query_association_->is_open()) {
-    TWINFER_RETURN_IF_ERROR(opener_(*query_association_));
-  }
+  TWINFER_RETURN_IF_ERROR(open_query_association());
   return get_query_association().send_query(query, timeout, max_match_count);
 }
 

@@ -34,8 +34,13 @@ class PacsClient {
   const char* find_report_class() const {
     return store_association_ ? store_association_->find_report_class() : nullptr;
   }
+  // First releases a separate association for queries, unless the peer has just answered promptly. A PACS may serve
+  // only a few associations, so idle ones would delay every destination.
   Status store_instance(DcmDataset& instance, std::chrono::seconds timeout);
-  // Opens a separate association for queries on demand.
+  // False while a separate association for queries is closed.
+  bool can_query() const { return !query_association_ || query_association_->is_open(); }
+  Status open_query_association() { return can_query() ? Status() : opener_(query_association_.value()); }
+  // Opens that association on demand.
   Result<QueryAnswer> send_query(DcmDataset& query, std::chrono::seconds timeout, size_t max_match_count);
   // Whether the association of the last query has accepted Study Root C-GET.
   bool offers_retrieval() {
@@ -59,6 +64,7 @@ class PacsClient {
 
   const AssociationOpener opener_;
   bool stores_in_source_pacs_ = false;
+  bool was_store_prompt_ = false;  // The last one on the present association.
   std::optional<PacsAssociation> store_association_;
   std::optional<PacsAssociation> query_association_;
   PacsAssociation retrieval_association_;

@@ -17,6 +17,9 @@ constexpr Duration kIdleTimeout = 250ms;
 // A further association is opened once all have been busy for this time, which is a few times a prompt C-STORE.
 constexpr Duration kGrowthDelay = 40ms;
 constexpr Duration kGrowthRetryDelay = 2s;
+// See Destination::adds_connections_only_on_stall.
+constexpr Duration kStallDelay = 1s;
+constexpr Duration kQueryRetryDelay = 2s;
 constexpr Duration kMinOutageDelay = 500ms;
 constexpr Duration kMaxOutageDelay = 15s;
 // First attempts may occupy most associations, and retries only a few.
@@ -77,7 +80,9 @@ void ReportSender::run_worker(Worker& worker) {
     const bool was_opened = client.is_open();
     while (client.is_open()) {
       if (report || (report = claim_next_report(worker))) {
-        check_queue_status(deliver_report(client, *std::exchange(report, std::nullopt)));
+        const bool can_start = report->skips_query || client.get_pacs_client().can_query();
+        check_queue_status(can_start ? deliver_report(client, *report) : open_query_association(worker, *report));
+        report.reset();
       } else if (!client.poll_responses() || stop_source_.stop_requested()) {
         try_release_association(worker);
       }
@@ -130,7 +135,7 @@ std::optional<LeasedReport> ReportSender::open_association_on_demand(Worker& wor
   }
   const Status status = has_demand ? worker.client->open_connection() : Status();
   lock.lock();
-  growth_time_ = get_time() + (status.is_ok() ? kGrowthDelay : kGrowthRetryDelay);
+  growth_time_ = std::max(growth_time_, get_time() + (status.is_ok() ? kGrowthDelay : kGrowthRetryDelay));
   if (worker.client->is_open()) {
     ++open_association_count_;
     outage_delay_ = {};
@@ -204,7 +209,29 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
   }
   lock.lock();
   worker.occupancy = *report ? Occupancy{true, {(*report)->record.priority, (*report)->is_retry}} : Occupancy();
+  if (*report && destination_.adds_connections_only_on_stall) {
+    growth_time_ = std::max(growth_time_, get_time() + kStallDelay);
+  }
   return *std::move(report);
+}
+
+// Another gateway may reach the PACS, so the report neither stays leased during the connection nor gets a delay.
+Status ReportSender::open_query_association(Worker& worker, const LeasedReport& report) {
+  if (get_time() >= worker.query_retry_time) {
+    TWINFER_RETURN_IF_ERROR(queue_.release_report(report));
+    if (const Status status = worker.client->get_pacs_client().open_query_association(); !status.is_ok()) {
+      worker.query_error = status.get_error().message;
+      worker.query_retry_time = get_time() + kQueryRetryDelay;
+      spdlog::warn("the reports for {} wait: {}", destination_.name, worker.query_error);
+    }
+    return {};
+  }
+  count_attempt(get_name(ImageState::kFailed));
+  Status status = queue_.defer_report(report, worker.query_error, unverified_alert_delay_, /*has_delay=*/false);
+  if (report.is_retry) {
+    sleep_until_stopped(kMinOutageDelay);
+  }
+  return status;
 }
 
 Status ReportSender::deliver_report(DestinationClient& client, const LeasedReport& report) {

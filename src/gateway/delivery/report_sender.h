@@ -36,6 +36,9 @@ class ReportSender {
   struct Worker {
     std::unique_ptr<DestinationClient> client;
     Occupancy occupancy;  // Guarded by `mutex_`.
+    // Of the last failure to open the association for queries.
+    std::string query_error;
+    TimePoint query_retry_time;
     std::jthread thread;
   };
 
@@ -47,6 +50,8 @@ class ReportSender {
   // Returns nothing if the association is no longer needed.
   std::optional<LeasedReport> claim_next_report(Worker& worker);
   std::optional<LeasedReport> claim_report(Worker& worker, Duration timeout);
+  // Ends the attempt of `report`, which needs the worker's closed association for queries.
+  Status open_query_association(Worker& worker, const LeasedReport& report);
   Status deliver_report(DestinationClient& client, const LeasedReport& report);
   Status defer_report(const LeasedReport& report, const ImageVerdict& verdict);
   void count_attempt(const char* outcome);

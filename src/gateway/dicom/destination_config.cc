@@ -102,6 +102,8 @@ void read_hl7_table(config::TableReader table, DicomConfig& dicom) {
   Destination destination = {read_peer(table, "hl7", /*has_ae_title=*/false), std::string(kHl7Destination),
                              DestinationKind::kHl7Messages};
   read_route_keys(table, dicom, destination);
+  destination.max_connection_count = 4;
+  destination.adds_connections_only_on_stall = !table.has_key("max_connection_count");
   table.read_integer("max_connection_count", destination.max_connection_count, 1, 64);
   Hl7Parties& parties = destination.hl7_parties;
   for (const auto& [key, name] : {std::pair("sending_application", &parties.sending_application),

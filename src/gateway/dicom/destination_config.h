@@ -41,6 +41,8 @@ struct Destination : Peer {
   std::optional<std::set<std::string>> calling_ae_titles;
   std::optional<std::set<std::string>> model_names;
   size_t max_connection_count = 1;
+  // Otherwise a backlog also opens further connections, which a peer that serves only one would leave unanswered.
+  bool adds_connections_only_on_stall = false;
 
   // With kImageInstances.
   bool takes_reports = true;

@@ -308,7 +308,8 @@ Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view ca
   return end_attempt(report, "", record_refusal, StudyAccess::kRelease);
 }
 
-Status ReportQueue::defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay) {
+Status ReportQueue::defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay,
+                                 bool has_delay) {
   return end_attempt(
       report, "", [&](Transaction& transaction, RequestRow& row, wire::Delivery& delivery, ReportColumns& columns) {
         const uint64_t now_us = transaction.get_clock_us();
@@ -316,13 +317,13 @@ Status ReportQueue::defer_report(const LeasedReport& report, std::string_view ca
           delivery.clear_deferral_count();
           delivery.set_first_deferral_us(now_us);
         }
-        delivery.set_deferral_count(delivery.deferral_count() + 1);
+        delivery.set_deferral_count(std::max(delivery.deferral_count() + uint32_t(has_delay), 1U));
         const uint64_t alert_time_us = delivery.first_deferral_us() + to_microseconds(alert_delay);
         const bool is_overdue = now_us >= alert_time_us;
         const uint64_t due_us =
             std::min(compute_retry_time_us(transaction, kMinDeferralDelay, delivery.deferral_count()),
                      is_overdue ? kNeverUs : alert_time_us);
-        schedule_retry(columns, row.stored.value().skips_query() ? now_us : due_us,
+        schedule_retry(columns, row.stored.value().skips_query() || !has_delay ? now_us : due_us,
                        fmt::format("{}{}", is_overdue ? kOverduePrefix : "", cause));
       });
 }
@@ -331,7 +332,7 @@ Status ReportQueue::release_report(const LeasedReport& report, Duration delay, s
   return end_attempt(report, outage.empty() ? database_.get_report_outage(report.destination) : std::string(outage),
                      [&](Transaction& transaction, RequestRow&, wire::Delivery&, ReportColumns& columns) {
                        columns.lease_token = 0;
-                       columns.due_us = transaction.get_clock_us() + to_microseconds(delay);
+                       columns.due_us = delay == Duration() ? 0 : transaction.get_clock_us() + to_microseconds(delay);
                      });
 }
 
