@@ -220,12 +220,21 @@ def test_result_is_retracted_once_its_image_has_another_order(site):
     assert get_priority(check_retraction(site, original)) == ">=R"
 
 
-def test_merge_of_patient_ids_retracts_nothing(site):
+def test_result_is_retracted_once_a_recheck_finds_it_wrong(site):
+    site.send_retake()  # Keeps the study in the PACS.
+    original = site.read_message(positive := site.send_first_image())
+    site.index.replace_instance(positive, change_scan(positive, ViewPosition="LL"))
+    assert get_priority(check_retraction(site, original)) == ">=R"
+
+
+def test_neither_a_merge_of_patient_ids_nor_an_outdated_copy_retracts_a_result(site):
     merged = site.send_first_image(AccessionNumber="A1")
     site.index.move_study(site.study_uid, PatientID="MERGED")
     assert site.send_image(change_scan(merged, PatientID="MERGED")) == "S"
+    copied = site.send_first_image(StudyInstanceUID=uid.generate_uid())
+    site.queue_image(change_scan(copied, StudyInstanceUID=uid.generate_uid()))
     for _ in range(2):  # The second retraction is in a later round than any that was queued before the first.
         moved = site.send_first_image(StudyInstanceUID=uid.generate_uid())
         site.send_image(change_scan(moved, StudyInstanceUID=uid.generate_uid()))
         wait_until(lambda moved=moved: site.receiver.find_retractions(moved), 120)
-    assert site.receiver.find_retractions(merged) == []
+    assert site.receiver.find_retractions(merged) == site.receiver.find_retractions(copied) == []

@@ -4,6 +4,7 @@
 
 #include "gateway/delivery/patient_query.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/retraction_queue.h"
 #include "imaging/dicom/attribute_fields.h"
 
 namespace twinfer::gateway {
@@ -54,10 +55,14 @@ class Hl7Client final : public DestinationClient {
     TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes image, update_attributes(confirmed.image, confirmed.study));
     const ModelFindings findings = merge_findings(
         report.site_findings, get_model_findings(context_.config.findings, record.version->manifest.name));
+    const wire::Hl7Subject subject = create_hl7_subject(image);
+    if (!check_queue_status(queue_retractions_of_former_orders(context_.database, record, subject))) {
+      return false;
+    }
     const MessageTiming timing(confirmed.response_timeout);
-    const Result<std::optional<WorklistPriority>> priority = context_.queue.start_message(
-        report, {get_report_reference(record, report.delivery_context), create_hl7_subject(image),
-                 compute_worklist_priority(findings, record), timing.lease_duration});
+    const Result<std::optional<WorklistPriority>> priority =
+        context_.queue.start_message(report, {get_report_reference(record, report.delivery_context), subject,
+                                              compute_worklist_priority(findings, record), timing.lease_duration});
     if (!check_queue_status(priority.is_ok() ? Status() : priority.get_error()) || !*priority) {
       return false;
     }

@@ -5,7 +5,6 @@
 #include "gateway/rendering/report.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
-#include "gateway/spool/retraction_queue.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -93,7 +92,6 @@ void supersede_request(Transaction& transaction, RequestRow& row, RequestContent
       }
     }
     row.stored->set_superseding_id(successor.id);
-    queue_retraction_of_former_order(transaction, row, successor.stored.origin().identifiers());
   }
   apply_report_event(transaction, row, ReportEvent::kSupersede);
 }

@@ -57,12 +57,29 @@ void queue_retraction(Transaction& transaction, RequestRow& row) {
   }
 }
 
-void queue_retraction_of_former_order(Transaction& transaction, RequestRow& row,
-                                      const wire::ImageIdentifiers& successor) {
-  const wire::Delivery* delivery = find_hl7_delivery(row);
-  if (delivery != nullptr && has_other_order(row.get_image(), *delivery, successor, {})) {
-    queue_retraction(transaction, row);
+Status queue_retractions_of_former_orders(SpoolDatabase& database, const RequestRecord& successor,
+                                          const wire::Hl7Subject& subject) {
+  std::set<std::string> ids;
+  for (const RequestId& id : successor.sent_predecessor_ids) {
+    ids.insert(id.to_bytes());
   }
+  return ids.empty() ? Status() : database.run_concurrent({}, [&](Transaction& transaction) {
+    std::optional<RequestRow> successor_row = load_row(transaction, successor.id.to_bytes());
+    wire::Delivery* successor_delivery = successor_row ? find_hl7_delivery(*successor_row) : nullptr;
+    if (successor_delivery == nullptr || successor_delivery->start_token() != 0) {  // A retry repeats no retraction.
+      return Status();
+    }
+    *successor_delivery->mutable_sent_subject() = subject;
+    for (RequestRow& row : lock_rows(transaction, ids)) {
+      const wire::Delivery* delivery = find_hl7_delivery(row);
+      if (delivery != nullptr &&
+          has_other_order(row.get_image(), *delivery, successor_row->get_image(), *successor_delivery)) {
+        queue_retraction(transaction, row);
+        save_row(transaction, row);
+      }
+    }
+    return Status();
+  });
 }
 
 Result<std::vector<DueRetraction>> list_due_retractions(SpoolDatabase& database, RequestId after_id, size_t max_count) {

@@ -21,11 +21,13 @@ struct LeasedRetraction {
   WorklistPriority priority = WorklistPriority::kRoutine;  // Of the study's other results.
 };
 
-// The caller of these two saves `row`. They do nothing unless the receiver may have the request's message.
+// Does nothing unless the receiver may have the request's message. The caller saves `row`.
 void queue_retraction(Transaction& transaction, RequestRow& row);
-// Only if `successor` belongs to another order. Another patient alone may be a merge of two Patient IDs.
-void queue_retraction_of_former_order(Transaction& transaction, RequestRow& row,
-                                      const wire::ImageIdentifiers& successor);
+// Queues those of the predecessors of `successor` that were sent for another order than that of `subject`. Another
+// patient alone may be a merge of two Patient IDs. Call it once the PACS has confirmed the successor's image, which may
+// otherwise be an outdated copy, and before its message starts.
+Status queue_retractions_of_former_orders(SpoolDatabase& database, const RequestRecord& successor,
+                                          const wire::Hl7Subject& subject);
 
 // The first ones above `after_id`, by request id.
 Result<std::vector<DueRetraction>> list_due_retractions(SpoolDatabase& database, RequestId after_id, size_t max_count);
