@@ -450,3 +450,18 @@ def test_header_has_designators_and_gives_a_local_time_no_offset(
         validate_message(message := receiver.wait_for_message(scan))
     assert get_field(message, "MSH", 4) == facility
     assert (message["OBR.F7"], message["OBR.F22"]) == ("20250715100000", message["MSH.F7"] + "-0500")
+
+
+@pytest.mark.parametrize(("numbers", "expected"), [(["A2", "", "A1"], "2"), (["A2", ""], "1"), (["A2"], None)])
+def test_order_numbers_belong_to_the_accession_number(gateway, receiver, numbers, expected):
+    items = [
+        create_item(
+            AccessionNumber=number,
+            RequestedProcedureID=f"RP{index}",
+            PlacerOrderNumberImagingServiceRequest=f"PL{index}",
+        )
+        for index, number in enumerate(numbers)
+    ]
+    gateway.store_scans([scan := create_scan(AccessionNumber="A1", RequestAttributesSequence=items)])
+    fields = [get_field(receiver.wait_for_message(scan), "OBR", position) for position in (2, 3, 19)]
+    assert fields == ([f"PL{expected}", "A1", f"RP{expected}"] if expected else ["", "A1", ""])

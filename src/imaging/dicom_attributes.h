@@ -69,7 +69,7 @@ struct DicomAttributes {
   std::string accession_issuer_name;
   std::string accession_issuer_uid;
   std::string accession_issuer_uid_type;
-  // Of the first item of Request Attributes Sequence, or else of the top level.
+  // Of the item of Request Attributes Sequence for the accession number, or else of the top level.
   std::string requested_procedure_id;
   std::string requested_procedure_description;
   std::string placer_order_number;

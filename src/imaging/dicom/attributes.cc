@@ -88,11 +88,30 @@ std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
   return value;
 }
 
+// The first item of `sequence`, or null. An image may serve several orders, so an item of Request Attributes Sequence
+// must have the image's accession number, or else none.
+DcmItem* find_field_item(DcmItem& dataset, const DcmTagKey& sequence) {
+  const std::string accession_number = get_string(dataset, DCM_AccessionNumber);
+  DcmSequenceOfItems* items = nullptr;
+  if (dataset.findAndGetSequence(sequence, items).bad()) {
+    return nullptr;
+  }
+  DcmItem* unnumbered_item = nullptr;
+  for (DcmItem* item = nullptr; (item = dynamic_cast<DcmItem*>(items->nextInContainer(item))) != nullptr;) {
+    const std::string number = get_string(*item, DCM_AccessionNumber);
+    if (sequence != DCM_RequestAttributesSequence || accession_number.empty() || number == accession_number) {
+      return item;
+    }
+    unnumbered_item = unnumbered_item == nullptr && number.empty() ? item : unnumbered_item;
+  }
+  return unnumbered_item;
+}
+
 // Text in a sequence could not follow an instance's conversion to UTF-8.
 std::string read_optional_field(DcmItem& dataset, const AttributeField& field) {
   constexpr size_t kMaxOptionalValueBytes = 199;
-  DcmItem* item = nullptr;
-  std::string value = dataset.findAndGetSequenceItem(field.sequence, item).good() ? get_string(*item, field.tag) : "";
+  DcmItem* item = find_field_item(dataset, field.sequence);
+  std::string value = item != nullptr ? get_string(*item, field.tag) : "";
   if (value.empty() && (field.sequence == DcmTagKey() || field.sequence == DCM_RequestAttributesSequence)) {
     value = get_string(dataset, field.tag);
   }
