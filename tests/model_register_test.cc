@@ -352,10 +352,8 @@ TEST_F(ModelRegisterTest, ADelayedAnswerDoesNotMakeAnEarlierCommandALaterOne) {
 // Only the servers store a restriction.
 TEST_F(ModelRegisterTest, DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllServers) {
   publish_versions();
-  std::vector<std::map<std::string, std::string>> backups;
-  for (const auto& disk : disks_) {
-    backups.push_back(disk->durable_files);
-  }
+  std::vector<std::map<std::string, std::string>> backups(server_count_);
+  std::ranges::transform(disks_, backups.begin(), [](const auto& disk) { return disk->durable_files; });
   ASSERT_TRUE(restrict_model({"north"}).is_ok());
   for (size_t index = 0; index < server_count_; ++index) {
     disks_[index]->durable_files = backups[index];

@@ -14,6 +14,8 @@ the duration of a commit may depend on its result. A gateway that shuts down rep
 
 **Rejected.** Counting in memory after the commit: a crash or a lost answer to the commit would leave the result uncounted. One counter per spool: all gateways would lock its row.
 
+**Still open.** A gateway that is switched to another cluster does not report its last 0.5 s to the former one.
+
 **Cost.** `requests` lags by up to 0.6 s, and a shutdown takes that much longer. A result's transaction has two more statements, and a gateway reads the spool twice a second.
 
 **Test.** `src/gateway/spool/usage_counts_test.cc`, and `test_a_restarted_gateway_reports_the_counts_of_its_spool` in `tests/test_usage.py`.

@@ -22,4 +22,4 @@ once keeps only what the gateways' spools and the archive have.
 **Cost.** `infer` exits about 0.1 s later. A usage file has the rows of three to five pairs, and each server keeps up to four more connections. Removing a pair shifts the groups, which spreads old rows further.
 
 **Test.** `UsageIsExactAfterSuccessiveDiskLosses` and `AFlushedCountIsOnTheDisks` in `tests/simulation/usage_test.cc`. `test_usage_survives_the_loss_of_one_disk_after_another` and
-`test_the_counts_of_infer_are_durable_at_its_exit` in `tests/test_usage.py`.
+`test_the_counts_of_infer_are_durable_at_its_exit` in `tests/test_usage.py`. The last fails without the fix only if its kill takes under 0.1 s.

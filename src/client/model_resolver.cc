@@ -59,10 +59,13 @@ void ModelResolver::start_resolution(const Query& query, Entry& entry) {
                                 .is_owner_unknown = !records_.find_owner(name) && !verifier_.find_assigned_owner(name)};
   if (entry.is_resolved && is_current(query, entry)) {  // A server must allow this hospital the version again.
     entry.resolution->expired_version = std::exchange(entry.version, nullptr);
+    outage_deadline_ = outage_deadline_.value_or(entry.resolution->deadline);
+    entry.resolution->deadline = *outage_deadline_;
   }
 }
 
 void ModelResolver::validate_entry(const Query& query, Entry& entry, const wire::ModelQuery& answered_query) {
+  outage_deadline_.reset();
   const uint64_t current_time_ms = (loop_.get_time() - start_time_) / std::chrono::milliseconds(1);
   const TimePoint send_time =
       start_time_ + std::chrono::milliseconds(std::min(answered_query.send_time_ms(), current_time_ms));

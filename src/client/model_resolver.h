@@ -188,6 +188,8 @@ class ModelResolver {
   std::map<std::string, std::array<RejectedActivation, 2>> rejected_activations_;  // The latest, by name and party.
   std::map<std::string, UnconfirmedRecord> unconfirmed_records_;                   // By key.
   std::set<std::string> refuted_keys_;
+  // Until the next answer, all expired entries share one timeout, since a scan may need several models in turn.
+  std::optional<TimePoint> outage_deadline_;
   bool follows_all_names_ = false;
   std::map<Query, Entry> entries_;
   Lifetime lifetime_;

@@ -188,6 +188,17 @@ TEST_F(ModelResolverTest, OnlyTheFirstRequestOfAnOutageWaitsAndItsEndAsksEverySe
   expect_active_version(resolve_model());
 }
 
+TEST_F(ModelResolverTest, SeveralExpiredQueriesWaitForOneTimeout) {
+  start_fleet(1);
+  start_client();
+  const ModelVersionId version_id = models_[1].version->id;
+  ASSERT_TRUE(resolve_model().is_ok() && resolve_model(1s, version_id).is_ok());
+  set_isolated({0}, true);
+  loop_.run_for(3s);
+  expect_active_version(resolve_model());
+  expect_active_version(resolve_model(100ms, version_id));
+}
+
 TEST_F(ModelResolverTest, WaitsForOtherServersThatAreStillLoadingTheirShares) {
   start_fleet(2);
   for (const size_t party_index : {0, 1}) {
