@@ -4,17 +4,28 @@ import contextlib
 import json
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import wait_until
+from conftest import edit_file, wait_until
 from mock_pacs import create_scan
 from pydicom import Dataset
-from spool_operations import SKIPPED, deliver_reports, restart_with_library, send_scan, store_scan
+from spool_operations import (
+    SKIPPED,
+    deliver_reports,
+    read_start_error,
+    restart_with_library,
+    run_spool_command,
+    send_scan,
+    set_database_url,
+    store_scan,
+)
 from test_delayed_messages import MAX_RECEIPT_AGE_S, assign_new_uids, open_connection
 from test_gateway_corrections import create_note, run_command
 from test_gateway_resends import change_scan, take_snapshot
-from test_spool_disk import gateway, submit_scan
-from test_tombstones import count_matches, set_tombstone_file
+from test_spool_disk import gateway, stop_gateway, submit_scan
+from test_spool_restore import back_up_spool
+from test_tombstones import count_matches
 
 __all__ = ["gateway"]
 
@@ -24,25 +35,20 @@ class IncompleteErasureError(Exception):
 
 
 def move_tombstone_file(gateway, directory, library_name):
-    """Returns the directory whose files select the faults of the tombstones' volume."""
+    """Returns the directory whose files select the faults of the file's volume. The request log stays beside the link."""
     (directory / "volume/data").mkdir(parents=True)
-    set_tombstone_file(gateway, directory / "volume/data/tombstones")
+    gateway.tombstone_file.symlink_to(gateway.tombstone_file.rename(directory / "volume/data/tombstones"))
     restart_with_library(gateway, library_name)
     return directory / "volume"
 
 
 @contextlib.contextmanager
-def stall_command(gateway, directory, action, patient_id):
-    """Yields the command's connection. The volume stalls until the end of the block."""
-    fault_file = move_tombstone_file(gateway, directory, "disk_fault_shim") / "disk_fault"
+def stall_volume(fault_file):
     fault_file.write_text("stalled")
-    with open_connection(gateway) as connection:
-        try:
-            connection.request("POST", f"/v1/requests/{action}", json.dumps({"patient_id": patient_id}))
-            wait_until(lambda: list_outcomes(gateway, action))
-            yield connection
-        finally:
-            fault_file.unlink()
+    try:
+        yield
+    finally:
+        fault_file.unlink()
 
 
 def list_outcomes(gateway, action):
@@ -53,26 +59,33 @@ def list_outcomes(gateway, action):
 @pytest.mark.parametrize("is_abandoned", [False, True])
 def test_stalled_command_undoes_no_later_resend(gateway, tmp_path, action, is_abandoned):
     gateway.store_scans([scan := create_scan(PatientID="RESENT")])
-    with contextlib.ExitStack() as stack:
-        connection = stack.enter_context(stall_command(gateway, tmp_path, action, "RESENT"))
-        if is_abandoned:
-            connection.close()
-        else:
-            time.sleep(MAX_RECEIPT_AGE_S + 1)
-        gateway.store_scans([scan])
-        (tmp_path / "volume/disk_fault").write_text("")
-        wait_until(lambda: len(list_outcomes(gateway, action)) == 2)
-    assert list_outcomes(gateway, action) == ["ok", "failed"]
+    fault_file = move_tombstone_file(gateway, tmp_path, "disk_fault_shim") / "disk_fault"
+    response_count = gateway.get_metric("http_responses_total")
+    with open_connection(gateway) as connection:
+        with stall_volume(fault_file):
+            connection.request("POST", f"/v1/requests/{action}", json.dumps({"patient_id": "RESENT"}))
+            wait_until(lambda: list_outcomes(gateway, action))
+            if is_abandoned:
+                connection.close()
+            else:
+                time.sleep(MAX_RECEIPT_AGE_S + 1)
+            gateway.store_scans([scan])
+        wait_until(lambda: gateway.get_metric("http_responses_total") > response_count)
     assert deliver_reports(gateway) == ["RESENT"]
+    assert list_outcomes(gateway, action) == ["ok", "failed"]
     assert send_scan(gateway, scan) == 0
 
 
 def test_stalled_tombstone_volume_stops_no_evaluation(gateway, tmp_path):
-    gateway.store_scans([create_scan(PatientID="ERASED")])
-    with stall_command(gateway, tmp_path, "erase", "ERASED") as connection:
-        response = connection.getresponse()
-        assert (response.status, b"cannot write tombstone_file" in response.read()) == (503, True)
+    gateway.store_scans([scan := create_scan(PatientID="FORMER")])
+    fault_file = move_tombstone_file(gateway, tmp_path, "disk_fault_shim") / "disk_fault"
+    with ThreadPoolExecutor() as executor, stall_volume(fault_file):
+        correction = executor.submit(store_scan, gateway, change_scan(scan, PatientID="RIGHT"))
+        wait_until(lambda: count_matches(gateway, "RIGHT") > 0)
+        time.sleep(2)  # The spool's maintenance has then run with an unwritten tombstone.
         assert gateway.wait_for_result(submit_scan(gateway))["status"] == "succeeded"
+        assert correction.result() == 503
+    wait_until(lambda: store_scan(gateway, change_scan(scan, PatientID="RIGHT")) == 200)
 
 
 def test_erasure_that_loses_its_response_lists_the_delivered_reports(gateway, tmp_path):
@@ -104,6 +117,26 @@ def test_erasure_is_refused_if_it_selects_another_patients_note(gateway):
     refusal = gateway.run_requests_command("erase", "--accession-number", "SHARED", check=False)
     assert "matches 2 patients" in refusal.stderr
     assert [count_matches(gateway, name) for name in ("ERASED", "OTHER")] == [1, 1]
+
+
+@pytest.mark.parametrize("command", ["start"])
+def test_spool_in_a_new_directory_needs_its_tombstone_file(gateway, request, command):
+    gateway.store_scans([create_scan(PatientID="ERASED")])
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    stop_gateway(gateway)
+    edit_file(gateway.config_file, r"(?m)^data_directory = .*$", f"data_directory = '{backup_directory}'")
+    run_spool_command(gateway, "mark-restored")
+    if command == "move":
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+    error = run_spool_command(gateway, "move", check=False).stderr if command == "move" else read_start_error(gateway)
+    assert f"this spool was used with {gateway.tombstone_file}" in error
+    gateway.tombstone_file.rename(f"{backup_directory}.tombstones")
+    if command == "move":
+        run_spool_command(gateway, "move")
+    gateway.cluster.restart_node("gateway0")
+    assert count_matches(gateway, "ERASED") == 0
 
 
 def test_erased_picture_is_refused_under_its_patient_id_until_its_lift(gateway):

@@ -94,9 +94,9 @@ void read_spool_keys(config::TableReader& table, SpoolOptions& spool) {
 }
 
 void read_tombstone_key(config::TableReader& table, const std::filesystem::path& config_file, SpoolOptions& spool) {
-  spool.tombstone_file = table.has_key("tombstone_file")
-                             ? table.read_path("tombstone_file")
-                             : get_default_tombstone_file(config_file, spool.data_directory);
+  spool.is_tombstone_file_default = !table.has_key("tombstone_file");
+  spool.tombstone_file = spool.is_tombstone_file_default ? get_default_tombstone_file(config_file, spool.data_directory)
+                                                         : table.read_path("tombstone_file");
   if (is_in_directory(spool.tombstone_file, spool.data_directory)) {
     table.report_error("tombstone_file", "expected a path outside data_directory, which a restore replaces");
   }

@@ -7,6 +7,7 @@
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/recovery/spool_transfer.h"
 #include "gateway/spool/lost_requests.h"
+#include "gateway/spool/tombstone_path.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -41,6 +42,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
   TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
+  TWINFER_RETURN_IF_ERROR(check_tombstone_path(*spool));
   TWINFER_RETURN_IF_ERROR(
       open_tombstone_file(spool->get_database(), config.spool.tombstone_file, config.service.access_log_file));
   TWINFER_ASSIGN_OR_RETURN(auto request_log, RequestLog::open_file(get_request_log_path(config.spool.tombstone_file),

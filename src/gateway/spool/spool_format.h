@@ -28,6 +28,7 @@ struct SpoolOptions {
   std::string database_url;              // Empty: SQLite in `data_directory`.
   std::filesystem::path key_file;        // Empty, with SQLite only: a file that is created in `data_directory`.
   std::filesystem::path tombstone_file;  // For open_tombstone_file(). Outside `data_directory`.
+  bool is_tombstone_file_default = false;
   size_t limit_bytes = size_t{2} << 30;  // Of the inputs and the undelivered reports.
   // Of the records. Holds a week of 200,000 requests a day with three small heat maps, which take 1,790 bytes each.
   size_t result_limit_bytes = size_t{4} << 30;

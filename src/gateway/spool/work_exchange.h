@@ -49,9 +49,8 @@ struct WorkAssignment {
   std::vector<LeasedRequest> requests;
   std::vector<RequestRecord> stored_records;  // The outcomes that this transaction has stored.
   std::vector<EndedRequest> ended_requests;   // The watched ones that any gateway has ended or erased.
-  std::vector<RequestId>
-      raised_ids;         // The running requests whose priority a resend has raised, or that are no longer pending.
-  bool has_more = false;  // Another exchange is due at once.
+  std::vector<RequestId> raised_ids;          // The running requests that a resend has raised, or that have ended.
+  bool has_more = false;                      // Another exchange is due at once.
   // Of all gateways.
   ByPriority<size_t> pending_counts{};
   std::vector<std::shared_ptr<const model::ModelVersion>> pending_versions;

@@ -1,0 +1,25 @@
+#include "gateway/spool/tombstone_path.h"
+
+namespace twinfer::gateway {
+
+Status check_tombstone_path(Spool& spool) {
+  constexpr std::string_view kDocumentKind = "tombstone path";  // By the gateway's name.
+  const SpoolOptions& options = spool.get_options();
+  const std::string path = std::filesystem::absolute(options.tombstone_file).lexically_normal().string();
+  TWINFER_ASSIGN_OR_RETURN(auto former_paths, spool.get_documents().list_documents(kDocumentKind));
+  const std::string& former_path = former_paths[options.gateway_name];
+  if (former_path == path) {
+    return {};
+  }
+  if (std::error_code error;
+      options.is_tombstone_file_default && !former_path.empty() && !std::filesystem::exists(path, error)) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the default tombstone_file {} is missing, and this spool was used with {}; move the gateway's "
+        "latest one there with its request log, or set tombstone_file to its path, or to a new one if it is lost",
+        path, former_path);
+  }
+  return spool.get_documents().put_document(kDocumentKind, options.gateway_name, path);
+}
+
+}  // namespace twinfer::gateway
