@@ -141,7 +141,10 @@ def wait_for_deferrals(gateway, count):
     def list_deferred_reports():
         reports = gateway.send_request("/v1/reports").json["reports"]
         are_deferred = all(
-            re.search("does not have the image|study under|View Position", report["last_error"] or "")
+            re.search(
+                "does not have the image|study under|View Position|other pixels|note for the image",
+                report["last_error"] or "",
+            )
             for report in reports
         )
         return len(reports) == count and are_deferred and [reports]

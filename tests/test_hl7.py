@@ -368,6 +368,23 @@ def test_rebuilt_spool_sends_only_what_was_undelivered(request, run_twinfer, sta
         assert len(gateway.pacs.offered_reports) == instance_count
 
 
+def test_connection_check_fails_if_a_receiver_with_tls_1_3_refuses_the_certificate(
+    run_twinfer, start_cluster, tmp_path
+):
+    authority = create_certificate(tmp_path, "authority")
+    key, certificate = create_certificate(tmp_path, "receiver", "127.0.0.1", authority)
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=authority[1])
+    context.load_cert_chain(certificate, key)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    receiver = Hl7Receiver(context)
+    settings = [f"hl7.address=127.0.0.1:{receiver.port}", f"hl7.ca_certificate={authority[1]}"]
+    with receiver.run_server(), start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings) as gateway:
+        command = ["config", "check", "gateway", gateway.config_file, "--connect"]
+        assert run_twinfer(*command, check=False).returncode == 0
+        context.verify_mode = ssl.CERT_REQUIRED
+        assert "the connection test fails for hl7" in run_twinfer(*command, check=False).stderr
+
+
 def test_tls_verifies_the_receiver_and_a_failure_gets_a_message(run_twinfer, start_cluster, tmp_path, model):
     authority = create_certificate(tmp_path, "authority")
     client_key, client_certificate = create_certificate(tmp_path, "gateway", issuer=authority)

@@ -2,11 +2,11 @@
 
 import io
 import itertools
-import json
 
 import pydicom
 import pytest
 from conftest import wait_until
+from harness.dicom_files import encode_dataset
 from hl7_receiver import Hl7Receiver, get_field
 from mock_pacs import SUCCESS, MockPacs, create_scan
 from pydicom import uid
@@ -53,6 +53,11 @@ def create_patient_scan(**attributes):
     return create_scan(seed, **defaults | attributes)
 
 
+def describe_universal_issuer(entity_id):
+    item = change_scan(pydicom.Dataset(), UniversalEntityID=entity_id, UniversalEntityIDType="ISO")
+    return {"IssuerOfPatientIDQualifiersSequence": [item]}
+
+
 def list_requests(site, scan):
     requests = run_command(site.gateway, "find", study_instance_uid=scan.StudyInstanceUID)
     return [request for request in requests if request["sop_instance_uid"] == scan.SOPInstanceUID]
@@ -66,7 +71,7 @@ def wait_for_outcome(site, scan):
         reports = site.gateway.send_request("/v1/reports").json["reports"]
         causes = [report["last_error"] or "" for report in reports if report["request_id"] == request["request_id"]]
         deferral = next((cause for cause in causes if cause.startswith("the PACS has")), None)
-        return deferral or (request["report"]["status"] == "delivered" and "delivered")
+        return deferral or (request["report"]["status"] == "delivered" and not causes and "delivered")
 
     return wait_until(get_outcome, 120)
 
@@ -128,10 +133,11 @@ def delay_viewer(site, scan):
     [
         ({"IssuerOfPatientID": "EAST"}, {"IssuerOfPatientID": "WEST"}, "another Issuer"),
         ({"IssuerOfPatientID": "ГКБ"}, {"IssuerOfPatientID": "ЦРБ"}, "another Issuer"),
+        (describe_universal_issuer("1.2.3"), describe_universal_issuer("1.2.4"), "another Issuer"),
         ({"PatientID": ""}, {"PatientName": "Birch^Bob"}, "another name or birth date"),
         ({}, OTHER_PERSON, "another name and birth date"),
     ],
-    ids=["issuer", "issuer_that_the_answer_omits", "no_id", "no_issuer"],
+    ids=["issuer", "issuer_that_the_answer_omits", "universal_issuer", "no_id", "no_issuer"],
 )
 def test_own_report_confirms_no_former_patient(site, attributes, correction, cause):
     scan = create_patient_scan(SpecificCharacterSet="ISO_IR 192", **attributes)
@@ -241,6 +247,28 @@ def test_correction_that_only_orthanc_has_stops_or_retracts_the_result(site, kin
         assert read_instances(site, scan, "SR") == []
 
 
+def test_note_that_only_the_gateway_gets_after_the_delivery_retracts_the_result(site):
+    deliver_scan(site, scan := create_patient_scan())
+    note = encode_dataset(create_note(scan, "113037", [scan.SOPInstanceUID]))
+    site.gateway.send_request("/dicomweb/studies", note, {"Content-Type": "application/dicom"})
+    wait_for_retraction(site, scan, *read_instances(site, scan, "SR"))
+    wait_until(lambda: site.receiver.find_retractions(scan), 60)
+    assert get_recheck(site, scan)["alert"] == "image_absent"
+
+
+class UnnoticedCorrectionError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnnoticedCorrectionError, reason="no C-FIND shows the new pixels")
+def test_pixels_that_only_the_pacs_replaces_without_another_attribute_get_no_report(site):
+    scan = create_patient_scan()
+    site.archive_instance(change_scan(scan, PixelData=create_scan().PixelData))
+    site.send_to_gateway(scan)
+    if wait_for_outcome(site, scan) == "delivered":
+        raise UnnoticedCorrectionError
+
+
 def test_harmless_changes_and_selections_stop_no_report(site):
     scan = create_patient_scan()
     site.archive_instance(change_scan(scan, SeriesDescription="Chest PA"))
@@ -298,4 +326,4 @@ def test_image_in_another_series_raises_no_alert_for_a_copy(site):
     for series_id in sorted(series_ids, key=resources["ParentSeries"].__eq__):  # First the results.
         site.orthanc.send_request(f"/series/{series_id}", method="DELETE")
     wait_for_rechecks(site)
-    assert json.dumps(site.gateway.send_request("/v1/reports/misfiled").json["reports"]) == "[]"
+    assert site.gateway.send_request("/v1/reports/misfiled").json["reports"] == []

@@ -114,7 +114,7 @@ def test_erased_values_leave_the_database_files(gateway, request):
         assert b"ERASED-PATIENT" not in contents
         return sum(value in contents for value in values)
 
-    assert count_stored_values() == 4
+    assert count_stored_values() == 5
     gateway.run_requests_command("erase", "--patient-id", "ERASED-PATIENT")
     if url:  # As in docs/reference/patients.md.
         query_database(url, "VACUUM FULL")

@@ -190,6 +190,24 @@ def test_briefly_absent_image_keeps_its_report(start_gateway):
         assert list_notes(gateway, scan) == []
 
 
+class MisfiledWithoutAlertError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=MisfiledWithoutAlertError, reason="the expiry deletes the image's identifiers")
+def test_correction_after_the_expiry_is_alerted(run_twinfer, start_cluster, model):
+    settings = [*SETTINGS, "result_retention_hours=0.0001"]
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as gateway:
+        submit_scan(gateway, scan := create_patient_scan())
+        gateway.pacs.wait_for_report(scan)
+        wait_until(lambda: not gateway.send_request("/v1/status").json["recent_requests"], 120)
+        submit_scan(gateway, correction := move_series(gateway, scan))
+        gateway.pacs.wait_for_report(correction)
+        wait_until(lambda: list_alerts(gateway) or not gateway.send_request("/v1/status").json["recent_requests"], 120)
+        if not list_alerts(gateway):
+            raise MisfiledWithoutAlertError
+
+
 def test_study_with_a_match_for_each_location_gets_its_note(gateway, monkeypatch):
     find_matches = gateway.pacs.index.find_matches
     monkeypatch.setattr(gateway.pacs.index, "find_matches", lambda query: 2 * find_matches(query))

@@ -18,6 +18,8 @@ from pydicom import uid
 
 SOP_CLASS = uid.ComputedRadiographyImageStorage
 STUDY_ROOT_FIND = "1.2.840.10008.5.1.4.1.2.2.1"
+STUDY_ROOT_GET = "1.2.840.10008.5.1.4.1.2.2.3"
+CLASS_NOT_SUPPORTED = 3
 # Each request replaces this with an instance UID of the same length.
 PLACEHOLDER_UID = "2.25.1000000000000000000"
 REFUSED_PATIENT_ID = "REFUSED"
@@ -165,7 +167,10 @@ class PacsAssociation(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         syntax = encode_item(0x40, uid.ExplicitVRLittleEndian.encode())
         sop_classes = parse_proposals(read_pdu(self.rfile)[1])
-        contexts = b"".join(encode_item(0x21, bytes([context_id, 0, 0, 0]) + syntax) for context_id in sop_classes)
+        contexts = b"".join(
+            encode_item(0x21, bytes([context_id, 0, CLASS_NOT_SUPPORTED * (sop_class == STUDY_ROOT_GET), 0]) + syntax)
+            for context_id, sop_class in sop_classes.items()
+        )
         self.wfile.write(encode_association_pdu(ASSOCIATE_ACCEPTANCE, "PACS", contexts))
         command, report = b"", bytearray()
         while (pdu := read_pdu(self.rfile))[0] == DATA:

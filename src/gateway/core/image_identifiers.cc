@@ -95,6 +95,7 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   wire::ImageIdentifiers identifiers;
   identifiers.set_patient_id(normalize_identifier(text.patient_id));
   identifiers.set_issuer_of_patient_id(normalize_identifier(text.issuer_of_patient_id));
+  identifiers.set_patient_issuer_uid(normalize_identifier(text.patient_issuer_uid));
   identifiers.set_study_instance_uid(normalize_identifier(text.study_instance_uid));
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
   identifiers.set_series_instance_uid(normalize_identifier(text.series_instance_uid));
@@ -128,12 +129,13 @@ PatientComparison compare_patients(const wire::ImageIdentifiers& first, const wi
   const auto is_same_identifier = [](const std::string& left, const std::string& right) {
     return left == right || list_stored_forms(left).contains(right) || list_stored_forms(right).contains(left);
   };
-  const auto is_other_tag = [](const std::string& left, const std::string& right) {
+  const auto is_other_value = [](const std::string& left, const std::string& right) {
     return !left.empty() && !right.empty() && left != right;
   };
   const bool has_issuers = !first.issuer_of_patient_id().empty() && !second.issuer_of_patient_id().empty();
   if (!is_same_identifier(first.patient_id(), second.patient_id()) ||
-      (has_issuers && !is_same_identifier(first.issuer_of_patient_id(), second.issuer_of_patient_id()))) {
+      (has_issuers && !is_same_identifier(first.issuer_of_patient_id(), second.issuer_of_patient_id())) ||
+      is_other_value(first.patient_issuer_uid(), second.patient_issuer_uid())) {
     return kDifferent;
   }
   if (first.patient_id().empty()) {
@@ -141,9 +143,10 @@ PatientComparison compare_patients(const wire::ImageIdentifiers& first, const wi
            : first.patient_digest() == second.patient_digest()               ? kSame
                                                                              : kDifferent;
   }
-  const bool is_other_person = is_other_tag(first.name_tag(), second.name_tag()) &&
-                               is_other_tag(first.birth_date_tag(), second.birth_date_tag());
-  return is_other_person && !has_issuers ? kUnknown : kSame;
+  const bool is_other_person = is_other_value(first.name_tag(), second.name_tag()) &&
+                               is_other_value(first.birth_date_tag(), second.birth_date_tag());
+  const bool has_issuer_uids = !first.patient_issuer_uid().empty() && !second.patient_issuer_uid().empty();
+  return is_other_person && !has_issuers && !has_issuer_uids ? kUnknown : kSame;
 }
 
 bool has_other_content(const wire::ImageIdentifiers& image, const imaging::DicomAttributes& answer) {

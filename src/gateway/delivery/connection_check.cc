@@ -11,10 +11,13 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr std::chrono::seconds kCheckTimeout(30);
+constexpr std::chrono::seconds kTlsAlertTimeout(2);
 
 // A message would be a patient's record in the receiver, so this only connects.
 Result<std::string> check_hl7_receiver(const Peer& peer, const TlsLayers& tls_layers) {
-  TWINFER_RETURN_IF_ERROR(MllpClient(peer, tls_layers.at(peer.table_name)).open_connection());
+  MllpClient client(peer, tls_layers.at(peer.table_name));
+  TWINFER_RETURN_IF_ERROR(client.open_connection());
+  TWINFER_RETURN_IF_ERROR(peer.tls.is_enabled() ? client.wait_for_refusal(kTlsAlertTimeout) : Status());
   return fmt::format("{} accepts a {} connection", peer.to_string(), peer.tls.is_enabled() ? "TLS" : "TCP");
 }
 

@@ -1,6 +1,7 @@
 #include "gateway/delivery/image_retriever.h"
 
 #include "gateway/core/input_codec.h"
+#include "imaging/dicom/dataset.h"
 #include "model/scan_input.h"
 
 namespace twinfer::gateway {

@@ -109,7 +109,8 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
     }
     conflict = compare_files(files, request, query.image, config_.filter.approved_views);
   }
-  if (!conflict) {
+  // An administrator who releases a report has overruled its notes.
+  if (!conflict && !request.stored.skips_query() && request.stored.released_notes().empty()) {
     TWINFER_ASSIGN_OR_RETURN(conflict, find_rejection(client, retriever, *verdict.study, query));
   }
   if (conflict) {
@@ -145,6 +146,9 @@ ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, cons
 
 Result<RecheckVerdict> ImageVerifier::verify_sent_report(PacsClient& client, const RecheckedRequest& request,
                                                          bool searches_study, std::chrono::seconds timeout) {
+  if (request.is_rejected) {  // The PACS may ignore the note, or lack it.
+    return RecheckVerdict{create_conflict("a rejection note lists the image")};
+  }
   ImageQuery query = {.image = request.stored.origin().identifiers(), .timeout = timeout};
   if (searches_study) {
     query.image.clear_series_instance_uid();

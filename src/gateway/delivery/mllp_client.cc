@@ -108,6 +108,12 @@ std::optional<Result<Acknowledgement>> MllpClient::receive_acknowledgement(TimeP
   return parse_acknowledgement(start_index == std::string::npos ? "" : frame.substr(start_index + 1));
 }
 
+Status MllpClient::wait_for_refusal(Duration timeout) {
+  const auto response = receive_acknowledgement(std::chrono::steady_clock::now() + timeout);
+  return is_open() || !response ? Status()
+                                : add_context(response->get_error(), "no connection with " + peer_.to_string());
+}
+
 void MllpClient::record_late_acknowledgement(const Acknowledgement& acknowledgement) {
   application_deadlines_.erase(acknowledgement.control_id);
   if (!acknowledgement.is_positive()) {

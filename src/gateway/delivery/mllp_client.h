@@ -20,6 +20,9 @@ class MllpClient {
 
   bool is_open() const { return socket_.is_open(); }
   Status open_connection();
+  // Fails if the receiver ends the open connection within `timeout`. With TLS 1.3, it refuses the client's certificate
+  // only after the client's side of the handshake.
+  Status wait_for_refusal(Duration timeout);
   void close_connection();
   // Succeeds only if the receiver accepts `control_id` within `timeout`. Starts no write from `write_deadline` on.
   // After any other outcome than an acknowledgement of that id, it aborts the connection, so that the kernel sends

@@ -17,6 +17,10 @@ constexpr size_t kMaxOptionalMatchCount = 16384;
 Status write_identifier(const char* level, const std::string& character_set, const QueryKeys& keys,
                         DcmDataset& identifier) {
   for (const auto& [tag, value] : keys) {
+    if (DcmTag(tag).getEVR() == EVR_SQ) {  // Returns the whole sequence.
+      identifier.insertEmptyElement(tag);
+      continue;
+    }
     TWINFER_RETURN_IF_ERROR(put_strings(identifier, {{tag, value}}));
     if (!std::ranges::all_of(value, absl::ascii_isprint) && !character_set.empty()) {
       TWINFER_RETURN_IF_ERROR(put_strings(identifier, {{DCM_SpecificCharacterSet, character_set}}));

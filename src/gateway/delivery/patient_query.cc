@@ -62,6 +62,9 @@ Result<QueryMatches> query_image_attributes(PacsClient& client, const ImageQuery
                                DCM_AcquisitionDeviceProcessingDescription, DCM_ContentDate, DCM_ContentTime}) {
     keys.emplace_back(tag, "");
   }
+  if (!query.image.patient_issuer_uid().empty()) {
+    keys.emplace_back(DCM_IssuerOfPatientIDQualifiersSequence, "");
+  }
   return query_optional_evidence(client, "IMAGE", keys, query.timeout);
 }
 
@@ -153,7 +156,9 @@ Result<std::string> describe_image_difference(PacsClient& client, const ImageQue
   const std::string& issuer = query.image.issuer_of_patient_id();
   AnswerMatcher matcher = {client, image, 1, query.timeout, /*is_image=*/true};
   TWINFER_ASSIGN_OR_RETURN(const bool has_issuer, matcher.has_compatible_issuer(issuer));
-  if (!has_issuer) {
+  const std::string issuer_uid = imaging::read_attribute_fields(image).patient_issuer_uid;
+  const std::string& expected_uid = query.image.patient_issuer_uid();
+  if (!has_issuer || (!issuer_uid.empty() && !expected_uid.empty() && issuer_uid != expected_uid)) {
     return std::string("another Issuer of Patient ID");
   }
   const bool is_other_person =

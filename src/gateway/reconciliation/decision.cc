@@ -18,9 +18,7 @@ bool have_equal_query_keys(const wire::ImageIdentifiers& first, const wire::Imag
   return !first.sop_instance_uid().empty() && first.sop_instance_uid() == second.sop_instance_uid() &&
          first.study_instance_uid() == second.study_instance_uid() &&
          !are_both_set_and_different(first.series_instance_uid(), second.series_instance_uid()) &&
-         list_stored_forms(second.patient_id()).contains(first.patient_id()) &&
-         !are_both_set_and_different(first.issuer_of_patient_id(), second.issuer_of_patient_id()) &&
-         !(first.patient_id().empty() && are_both_set_and_different(first.patient_digest(), second.patient_digest()));
+         compare_patients(first, second) != PatientComparison::kDifferent;
 }
 
 // How a stored request relates to an image of the same instance.
@@ -344,12 +342,11 @@ std::set<std::string> list_excluded_uids(const wire::Exclusion& exclusion) {
 
 // A device's copy may lack the issuer that the PACS adds to its own. The name and the birth date then decide.
 bool has_other_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
-  const bool has_other_issuer =
-      first.issuer_of_patient_id() != second.issuer_of_patient_id() &&
-      (are_both_set_and_different(first.issuer_of_patient_id(), second.issuer_of_patient_id()) ||
-       are_both_set_and_different(first.name_tag(), second.name_tag()) ||
-       are_both_set_and_different(first.birth_date_tag(), second.birth_date_tag()));
-  return first.patient_id() != second.patient_id() || has_other_issuer ||
+  const bool has_other_issuer = (first.issuer_of_patient_id() != second.issuer_of_patient_id() ||
+                                 first.patient_issuer_uid() != second.patient_issuer_uid()) &&
+                                (are_both_set_and_different(first.name_tag(), second.name_tag()) ||
+                                 are_both_set_and_different(first.birth_date_tag(), second.birth_date_tag()));
+  return compare_patients(first, second) == PatientComparison::kDifferent || has_other_issuer ||
          (first.has_patient_digest() && second.has_patient_digest()
               ? first.patient_digest() != second.patient_digest()
               : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid());

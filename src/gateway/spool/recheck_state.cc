@@ -1,6 +1,7 @@
 #include "gateway/spool/recheck_state.h"
 
 #include "gateway/core/image_identifiers.h"
+#include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
 
@@ -33,7 +34,8 @@ std::vector<RecheckedRequest> load_undamaged_requests(Transaction& transaction, 
   for (const RequestRow& row : load_rows(transaction, ids)) {
     if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
       requests.push_back({*id, copy_without_result(transaction, row), may_lack_transmissions(transaction, row),
-                          transaction.read_version(row.stored->version_id()), row.event_number});
+                          transaction.read_version(row.stored->version_id()), row.event_number,
+                          row.stored->is_image_outdated() && is_report_rejected(transaction, row)});
     }
   }
   return requests;

@@ -13,6 +13,7 @@ struct RecheckedRequest {
   bool is_restored = false;                            // A restore may have lost the record of a transmission.
   std::shared_ptr<const model::ModelVersion> version;  // Null if it is damaged, or if the request is erased.
   uint64_t event_number = 0;                           // Of its acceptance.
+  bool is_rejected = false;  // A rejection note that the gateway has received lists its image.
 };
 
 // Each count stops at kMaxCount.

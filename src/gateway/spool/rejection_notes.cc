@@ -28,6 +28,7 @@ struct KeyedNote {
     wire::ImageIdentifiers patient;
     patient.set_patient_id(compute_digest("id", image.patient_id()));
     patient.set_issuer_of_patient_id(compute_digest("issuer", image.issuer_of_patient_id()));
+    patient.set_patient_issuer_uid(compute_digest("issuer UID", image.patient_issuer_uid()));
     patient.set_study_instance_uid(compute_digest("study", image.study_instance_uid()));
     patient.set_name_tag(compute_digest("name", image.name_tag()));
     patient.set_birth_date_tag(compute_digest("birth date", image.birth_date_tag()));

@@ -111,10 +111,9 @@ void raise_priority(Transaction& transaction, RequestRow& row, const wire::Spool
   }
 }
 
-// A person may have deleted the study in the PACS, together with its reports.
-void request_report_check(wire::SpooledRequest& stored) {
-  if (const wire::Delivery* delivery = find_delivery(stored, kPacsDestination);
-      delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+// The PACS may have lost a sent report, or its image may have changed there.
+void request_recheck(wire::SpooledRequest& stored) {
+  if (!stored.report_reference().empty()) {
     stored.mutable_recheck()->set_is_report_check_due(true);
     stored.mutable_recheck()->set_revision(stored.recheck().revision() + 1);
   }
@@ -176,7 +175,7 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
   }
   switch (action.kind) {
     case kConfirm:
-      request_report_check(row.stored.value());
+      request_recheck(row.stored.value());
       record_submission(transaction, row.stored.value(), std::get<SubmissionEvent>(event));
       row.stored->set_confirmation_time_us(transaction.get_state().database_time_us());
       row.stored->set_is_image_outdated(row.stored->is_image_outdated() &&
@@ -278,6 +277,7 @@ bool end_request(Transaction& transaction, RequestRow& row, const Result<Logits>
 
 void mark_image_outdated(Transaction& transaction, RequestRow& row) {
   row.stored.value().set_is_image_outdated(true);
+  request_recheck(*row.stored);
   save_row(transaction, row);
 }
 
