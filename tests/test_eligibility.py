@@ -243,6 +243,20 @@ def test_chest_is_turned_upright(chest_model, tmp_path, orientation, store_image
     assert np.array_equal(chest_model.read_gray_levels(path), expected)
 
 
+def test_declared_term_is_turned_upright_or_refused(run_twinfer, tmp_path):
+    flags = ["--modalities", "CR,DR,ZZ", "--body-parts", "CHEST,RIB,HEART,KIFUA,THUMB"]
+    model = IdentityModel(run_twinfer, tmp_path, *flags)
+    expected = model.read_gray_levels(write_scan(tmp_path))
+    for attributes in [{"Modality": "DR"}, {"BodyPartExamined": "RIB"}, {"BodyPartExamined": "HEART"}]:
+        path = write_scan(tmp_path, np.rot90(SAMPLES, 2), PatientOrientation="R\\H", **attributes)
+        assert np.array_equal(model.read_gray_levels(path), expected), attributes
+    for attributes in [{"Modality": "ZZ"}, {"BodyPartExamined": "KIFUA"}]:
+        assert find_cause(model, write_scan(tmp_path, PatientOrientation="L\\F", **attributes)) is None
+        assert find_cause(model, write_scan(tmp_path, PatientOrientation="R\\H", **attributes)) == "view"
+    path = write_scan(tmp_path, BodyPartExamined="THUMB", PatientOrientation="R\\H")
+    assert np.array_equal(model.read_gray_levels(path), expected)
+
+
 def test_lateral_view_is_never_mirrored_and_a_limb_stays_as_stored(run_twinfer, tmp_path):
     model = IdentityModel(run_twinfer, tmp_path, *ACCEPT_EVERY_IMAGE)
     expected = model.read_gray_levels(write_scan(tmp_path))

@@ -51,6 +51,17 @@ def assert_picture(model, path, expected=GRAY):
     assert np.abs(model.read_gray_levels(path) - resized).max() <= 1
 
 
+@pytest.mark.parametrize("sequence", ["SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence"])
+def test_window_and_rescale_of_functional_groups_are_applied(model, write_scan, sequence):
+    groups, window, rescale = Dataset(), Dataset(), Dataset()
+    window.update(create_window(-2000, 5999))
+    rescale.update({"RescaleSlope": 2, "RescaleIntercept": -2000})
+    groups.FrameVOILUTSequence, groups.PixelValueTransformationSequence = [window], [rescale]
+    samples = scale_brightness(1000, 3000, np.uint16)
+    expected = np.rint(255 * (samples / 4000)).astype(np.uint8)
+    assert_picture(model, write_scan(samples, 12, **{sequence: [groups]}), expected)
+
+
 @pytest.mark.parametrize(("minimum", "maximum", "data_type"), [(0, 16383, np.uint16), (-8192, 8191, np.int16)])
 def test_lossy_frame_above_bits_stored_is_refused(model, write_scan, minimum, maximum, data_type):
     samples = scale_brightness(minimum, maximum, data_type)

@@ -413,6 +413,24 @@ def test_refusal_before_the_end_of_the_upload_excludes_the_file(run_twinfer, tmp
     assert [(row["status"], row["error"]) for row in read_rows(output)] == [("excluded", "above max_body_mib")]
 
 
+def test_stored_result_without_a_range_check_is_evaluated_again(run_twinfer, tmp_path):
+    keys = []
+
+    class UpgradedGateway(MetadataHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            keys.append(self.headers["Idempotency-Key"])
+            stored_result = {"is_out_of_range": None, "scores": {"finding": 0.017}}
+            result = stored_result if keys[-1] == keys[0] else {"is_out_of_range": True}
+            self.send_json(202, {"request_id": "1" * 32, "status": "succeeded", **result})
+
+    (scan := tmp_path / "scan").write_text("scan")
+    with serve_requests(UpgradedGateway) as gateway:
+        run_twinfer(*list_arguments(gateway, scan, tmp_path / "study.csv"))
+    (row,) = read_rows(tmp_path / "study.csv")
+    assert row["score_finding"] == "" and row["error"].startswith("is_out_of_range")
+
+
 def test_silent_gateway_ends_the_study_after_one_response_timeout(run_twinfer, tmp_path):
     class SilentGateway(MetadataHandler):
         def do_POST(self):

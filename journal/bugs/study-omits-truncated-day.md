@@ -15,8 +15,8 @@ outside the requested times fails a day that may be truncated. Dates are compare
 **Rejected.** One query for all dates at the start: it loads a large archive although almost every week has a larger answer than its days.
 
 **Cost.** Up to four more queries for each day that is the largest so far, and one query instead of three for every other day. A day with exactly the limit's
-number of studies now needs `--assume-study-times`. If the archive has only one day, its limit still cannot be measured. The listings of an accession
-number, of a study's series and of a series' images are not checked against the limit.
+number of studies now needs `--assume-study-times`. If the archive has only one day, its limit still cannot be measured. The other listings have
+[their own check](study-omits-series.md).
 
 **Tests.** `PacsSearchTest`. `CompleteDayTakesOneQueryOnceALargerAnswerIsKnown` replaces `CompleteDayTakesThreeQueries`, and is as exact.
 The mock of `test_failed_or_wrong_retrieval_is_named_and_gets_no_row` now matches dates and times: one that returns the same studies for every query

@@ -23,7 +23,7 @@ CLI::Option* add_pacs_options(CLI::App& command, PacsStudyOptions& pacs) {
        {command.add_option("--study-dates", pacs.study_dates, "The studies of YYYYMMDD-YYYYMMDD"),
         command.add_option("--accession-numbers", pacs.accession_file,
                            "The studies of a file with one number on each line"),
-        command.add_option("--modalities", pacs.modalities, "Of the series to retrieve, or * (default: CR,DX)")
+        command.add_option("--modalities", pacs.modalities, "Of the series to retrieve, or * (default: the model's)")
             ->delimiter(',')
             ->transform(
                 [](const std::string& term) { return absl::AsciiStrToUpper(absl::StripAsciiWhitespace(term)); }),

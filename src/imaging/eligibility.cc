@@ -7,6 +7,7 @@
 
 #include "imaging/dicom/character_set.h"
 #include "imaging/dicom/dataset.h"
+#include "imaging/dicom/orientation.h"
 #include "imaging/dicom/terms.h"
 #include "imaging/dicom/views.h"
 
@@ -15,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxTermCount = 64;
 constexpr size_t kMaxTermLength = 32;
+constexpr const char* kSiteFilterName = "the gateway's filter";
 
 Status validate_terms(std::string_view list_name, const TermSet& terms) {
   const auto is_term = [](const std::string& term) {
@@ -172,7 +174,7 @@ Status check_decoded_attributes(DicomAttributes attributes, const Eligibility& e
       TWINFER_RETURN_IF_ERROR(check(attributes, {model_terms, "the model", model_allows_absence}));
     }
     return site_terms && !site_terms->contains(kAnyTerm)
-               ? check(attributes, {*site_terms, "the gateway's filter", allows_absence(site_terms)})
+               ? check(attributes, {*site_terms, kSiteFilterName, allows_absence(site_terms)})
                : Status();
   };
   TWINFER_RETURN_IF_ERROR(check_lists(check_modality, eligibility.modalities, false, filter.modalities));
@@ -181,6 +183,11 @@ Status check_decoded_attributes(DicomAttributes attributes, const Eligibility& e
   }
   TWINFER_RETURN_IF_ERROR(
       check_lists(check_body_part, eligibility.body_parts, allows_absence(filter.body_parts), filter.body_parts));
+  if (!eligibility.accepts_every_image() && has_ambiguous_orientation(attributes)) {
+    return make_ineligibility_error(IneligibilityCause::kView,
+                                    "PatientOrientation is not upright, and Modality or BodyPartExamined has a term "
+                                    "that does not say whether to turn the image");
+  }
   return check_lists(check_view, eligibility.views, false, filter.views);
 }
 
@@ -203,6 +210,12 @@ std::optional<std::string> find_unapproved_description(const Error& error) {
   const size_t offset = error.message.find(kApprovalHint);
   return offset == std::string::npos ? std::nullopt
                                      : std::optional(error.message.substr(offset + kApprovalHint.size()));
+}
+
+bool depends_on_site(const Error& error) {
+  const std::optional<IneligibilityCause> cause = find_ineligibility_cause(error);
+  return cause == IneligibilityCause::kNoBodyPart || cause == IneligibilityCause::kErased ||
+         find_unapproved_description(error) || (cause && error.message.find(kSiteFilterName) != std::string::npos);
 }
 
 Status check_attributes(const DicomAttributes& encoded_attributes, const Eligibility& eligibility,

@@ -73,6 +73,9 @@ std::optional<IneligibilityCause> find_ineligibility_cause(const Error& error);
 // The key of ApprovedViews that would make an image eligible, from an error of check_attributes().
 std::optional<std::string> find_unapproved_description(const Error& error);
 
+// Whether another filter, an approval or the end of an erasure may make the image of `error` eligible.
+bool depends_on_site(const Error& error);
+
 // The error quotes no attribute's value, except in that key, which ends the message and belongs in no log.
 Status check_attributes(const DicomAttributes& attributes, const Eligibility& eligibility, const SiteFilter& filter);
 

@@ -21,7 +21,8 @@ Status PacsRetriever::start_listening() {
     storage_classes_ = gateway::list_retrieved_classes("");
     return {};
   }
-  listener_config_ = {.ae_title = options_.ae_title, .calling_ae_titles = {pacs.ae_title}, .tls = pacs.tls};
+  // An archive may store from another node than the one that answers queries.
+  listener_config_ = {.ae_title = options_.ae_title, .accepts_any_calling_title = true, .tls = pacs.tls};
   return listener_.emplace(listener_config_, static_cast<InstanceReceiver&>(*this), metrics_)
       .start_listening(*options_.move_address);
 }
@@ -75,12 +76,16 @@ Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
                                                     identifier));
   std::unique_lock lock(mutex_);
   instances_.emplace();
+  requested_uid_ = image.uids.sop_instance_uid;
   lock.unlock();
   const Result<Uint16> status =
       options_.move_address ? association_.value().move_instances(identifier, options_.ae_title, kPacsResponseTimeout)
                             : association_.value().get_instances(identifier, kPacsResponseTimeout,
                                                                  std::bind_front(&PacsRetriever::add_instance, this));
   lock.lock();
+  if (options_.move_address && status.is_ok() && *status == STATUS_Success) {
+    instance_arrival_.wait_for(lock, options_.store_timeout, [this] { return !instances_.value().empty(); });
+  }
   std::vector<Result<std::string>> instances = std::exchange(instances_, std::nullopt).value();
   TWINFER_RETURN_IF_ERROR(status);
   if (instances.size() == 1 && (*status == STATUS_Success || !instances[0].is_ok())) {
@@ -97,7 +102,12 @@ bool PacsRetriever::add_instance(Result<std::string> file) {
   if (!instances_ || instances_->size() >= 2) {
     return false;
   }
+  // A late instance of an earlier C-MOVE is not this one's. Only a decoder process parses it, and checks the UID again.
+  if (options_.move_address && file.is_ok() && file->find(requested_uid_) == std::string::npos) {
+    return false;
+  }
   instances_->push_back(std::move(file));
+  instance_arrival_.notify_one();
   return true;
 }
 

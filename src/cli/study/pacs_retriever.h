@@ -1,6 +1,8 @@
 // A study's one association with a PACS. Images stay in memory.
 #pragma once
 
+#include <condition_variable>
+
 #include "cli/study/pacs_search.h"
 #include "gateway/dicom/listener.h"
 
@@ -11,6 +13,8 @@ struct RetrievalOptions {
   std::string ae_title = "TWINFER_STUDY";
   // Where the PACS reaches `ae_title`, for C-MOVE. Absent: C-GET.
   std::optional<config::Address> move_address;
+  // How long an instance may follow the final response of its C-MOVE, as from a PACS that queues the transfer.
+  Duration store_timeout = std::chrono::seconds(60);
 };
 
 // Not thread-safe. An error with kUnavailable means that the association has failed. The next call opens another.
@@ -44,6 +48,8 @@ class PacsRetriever final : gateway::InstanceReceiver {
   std::optional<gateway::PacsAssociation> association_;
 
   std::mutex mutex_;
+  std::condition_variable instance_arrival_;
+  std::string requested_uid_;                                  // Of the last retrieval.
   std::optional<std::vector<Result<std::string>>> instances_;  // During a retrieval.
 
   gateway::AccessLog access_log_{{}};

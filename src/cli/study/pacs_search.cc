@@ -6,6 +6,7 @@
 
 #include "gateway/core/image_identifiers.h"
 #include "imaging/dicom/attribute_fields.h"
+#include "imaging/dicom/terms.h"
 
 namespace twinfer::cli {
 namespace {
@@ -85,15 +86,15 @@ struct DaySearch {
   }
 
   // Seeks a larger answer than the day's, or else shows that one lacks studies although it reports a success.
-  Status measure_limit(const QueryAnswer& day_answer) {
-    const size_t match_count = day_answer.matches.size();
+  Status measure_limit(const QueryMatches& day_matches) {
+    const size_t match_count = day_matches.size();
     std::set<std::string> known_uids;
-    const auto add_uids = [&](const QueryAnswer& answer) {
-      for (const std::unique_ptr<DcmDataset>& match : answer.matches) {
+    const auto add_uids = [&](const QueryMatches& matches) {
+      for (const std::unique_ptr<DcmDataset>& match : matches) {
         known_uids.insert(get_string(*match, DCM_StudyInstanceUID));
       }
     };
-    add_uids(day_answer);
+    add_uids(day_matches);
     for (const std::string& dates : {add_days(date, -3) + '-' + add_days(date, 3), '-' + add_days(date, -1),
                                      add_days(date, 1) + '-', std::string()}) {
       if (limit.is_exact || limit.max_match_count > match_count ||
@@ -101,7 +102,7 @@ struct DaySearch {
         break;
       }
       TWINFER_ASSIGN_OR_RETURN(const QueryAnswer answer, query_studies(dates, ""));
-      add_uids(answer);
+      add_uids(answer.matches);
       limit.is_exact = dates.empty() && answer.status == STATUS_Success && answer.matches.size() == match_count;
     }
     return {};
@@ -134,7 +135,7 @@ struct DaySearch {
     }
     const bool has_succeeded = answer.status == STATUS_Success;
     if (is_whole_day && has_succeeded && !answer.matches.empty()) {
-      TWINFER_RETURN_IF_ERROR(measure_limit(answer));
+      TWINFER_RETURN_IF_ERROR(measure_limit(answer.matches));
     }
     if (has_succeeded && answer.matches.size() < std::max<size_t>(limit.max_match_count, 1)) {
       return {};
@@ -176,6 +177,38 @@ struct DaySearch {
   }
 };
 
+// Empty unless the match has a valid one.
+std::string get_study_date(DcmDataset& match) {
+  const std::string date = remove_separators(get_string(match, DCM_StudyDate), ".-/");
+  absl::Time time;
+  return date.size() == 8 && absl::ParseTime("%E4Y%m%d", date, &time, nullptr) ? date : "";
+}
+
+// For a listing of `subject` that no time can split. `declared_count` is empty if the PACS does not return one. The
+// search for the limit then starts at the study's date.
+Status check_listing(const QuerySender& send_query, const QueryMatches& matches, const char* subject,
+                     const std::string& declared_count, const std::function<Result<std::string>()>& get_date,
+                     AnswerLimit& limit) {
+  if (size_t count = 0; absl::SimpleAtoi(declared_count, &count) && count > 0) {
+    return count <= matches.size()
+               ? Status()
+               : make_error(ErrorCode::kFailedPrecondition, "the PACS counts {} {}, but lists only {}; raise its limit",
+                            count, subject, matches.size());
+  }
+  if (matches.size() > 1 && matches.size() >= limit.max_match_count && !limit.is_exact) {
+    TWINFER_ASSIGN_OR_RETURN(const std::string date, get_date());
+    std::set<std::string> study_uids;
+    DaySearch search = {send_query, date, limit, study_uids};
+    TWINFER_RETURN_IF_ERROR(date.empty() ? Status() : search.measure_limit(matches));
+  }
+  if (limit.is_exact && matches.size() == limit.max_match_count) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the PACS returns at most {} matches, so further {} may be missing; raise its limit",
+                      limit.max_match_count, subject);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status find_studies_by_date(const QuerySender& send_query, const std::string& date, bool assumes_study_times,
@@ -195,10 +228,11 @@ Status find_studies_by_date(const QuerySender& send_query, const std::string& da
 }
 
 Status find_studies_by_accession_number(const QuerySender& send_query, const std::string& accession_number,
-                                        std::set<std::string>& study_uids) {
+                                        AnswerLimit& limit, std::set<std::string>& study_uids) {
   TWINFER_ASSIGN_OR_RETURN(
       const QueryMatches matches,
-      find_all_matches(send_query, "STUDY", {{DCM_AccessionNumber, accession_number}, {DCM_StudyInstanceUID, ""}}));
+      find_all_matches(send_query, "STUDY",
+                       {{DCM_AccessionNumber, accession_number}, {DCM_StudyInstanceUID, ""}, {DCM_StudyDate, ""}}));
   for (const std::unique_ptr<DcmDataset>& match : matches) {
     // The PACS may have read a character as a wildcard, or ignored the case.
     const wire::ImageIdentifiers study = gateway::get_image_identifiers(imaging::read_attribute_fields(*match));
@@ -206,21 +240,41 @@ Status find_studies_by_accession_number(const QuerySender& send_query, const std
       study_uids.insert(study.study_instance_uid());
     }
   }
+  TWINFER_RETURN_IF_ERROR(check_listing(
+      send_query, matches, "studies", "", [&] { return get_study_date(*matches[0]); }, limit));
   return study_uids.empty() ? Error{ErrorCode::kNotFound, "the PACS has no study with this accession number"}
                             : Status();
 }
 
-Result<std::vector<PacsImage>> list_study_images(const QuerySender& send_query, const std::string& study_uid,
-                                                 const imaging::TermSet& modalities) {
+Result<StudyListing> list_study_images(const QuerySender& send_query, const std::string& study_uid,
+                                       const imaging::TermSet& modalities, AnswerLimit& limit) {
+  // A PACS may refuse the keys for counts, which are optional.
+  const auto find_with_count = [&](const char* level, gateway::QueryKeys keys, const DcmTagKey& count_tag) {
+    keys.emplace_back(count_tag, "");
+    Result<QueryMatches> matches = find_all_matches(send_query, level, keys);
+    keys.pop_back();
+    return matches.is_ok() || matches.get_error().code != ErrorCode::kFailedPrecondition
+               ? std::move(matches)
+               : find_all_matches(send_query, level, keys);
+  };
+  // The counts precede their listings, so an instance that arrives in between is no truncation.
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches studies,
+                           find_with_count("STUDY", {{DCM_StudyInstanceUID, study_uid}, {DCM_StudyDate, ""}},
+                                           DCM_NumberOfStudyRelatedSeries));
   TWINFER_ASSIGN_OR_RETURN(
       const QueryMatches series,
-      find_all_matches(send_query, "SERIES",
-                       {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}}));
-  std::vector<PacsImage> images;
+      find_with_count("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}},
+                      DCM_NumberOfSeriesRelatedInstances));
+  const auto get_date = [&] { return studies.empty() ? "" : get_study_date(*studies[0]); };
+  StudyListing listing = {
+      .completeness = check_listing(send_query, series, "series",
+                                    studies.empty() ? "" : get_string(*studies[0], DCM_NumberOfStudyRelatedSeries),
+                                    get_date, limit)};
   for (const std::unique_ptr<DcmDataset>& match : series) {
     const std::string series_uid = get_string(*match, DCM_SeriesInstanceUID);
     const std::string modality = absl::AsciiStrToUpper(get_string(*match, DCM_Modality));
-    if (!modality.empty() && !modalities.contains(modality) && !modalities.contains(imaging::kAnyTerm)) {
+    if (!modality.empty() && !imaging::contains_any_term(modalities, {modality})) {
+      listing.skipped_series[series_uid] = modality;
       continue;
     }
     TWINFER_ASSIGN_OR_RETURN(const QueryMatches instances, find_all_matches(send_query, "IMAGE",
@@ -228,16 +282,20 @@ Result<std::vector<PacsImage>> list_study_images(const QuerySender& send_query, 
                                                                              {DCM_SeriesInstanceUID, series_uid},
                                                                              {DCM_SOPInstanceUID, ""},
                                                                              {DCM_SOPClassUID, ""}}));
+    if (listing.completeness.is_ok()) {
+      listing.completeness = check_listing(send_query, instances, "images of a series",
+                                           get_string(*match, DCM_NumberOfSeriesRelatedInstances), get_date, limit);
+    }
     for (const std::unique_ptr<DcmDataset>& instance : instances) {
-      images.push_back(
+      listing.images.push_back(
           {{study_uid, series_uid, get_string(*instance, DCM_SOPInstanceUID)}, get_string(*instance, DCM_SOPClassUID)});
       // An empty key would retrieve everything.
-      if (series_uid.empty() || images.back().uids.sop_instance_uid.empty()) {
+      if (series_uid.empty() || listing.images.back().uids.sop_instance_uid.empty()) {
         return Error{ErrorCode::kFailedPrecondition, "a match of the PACS lacks its Series or SOP Instance UID"};
       }
     }
   }
-  return images;
+  return listing;
 }
 
 Result<std::vector<imaging::DicomAttributes>> read_study_attributes(const QuerySender& send_query,

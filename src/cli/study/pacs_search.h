@@ -27,11 +27,18 @@ struct AnswerLimit {
 Status find_studies_by_date(const QuerySender& send_query, const std::string& date, bool assumes_study_times,
                             AnswerLimit& limit, std::set<std::string>& study_uids);
 Status find_studies_by_accession_number(const QuerySender& send_query, const std::string& accession_number,
-                                        std::set<std::string>& study_uids);
+                                        AnswerLimit& limit, std::set<std::string>& study_uids);
 
-// Of the series whose Modality, in upper case, is in `modalities`, or is not returned.
-Result<std::vector<PacsImage>> list_study_images(const QuerySender& send_query, const std::string& study_uid,
-                                                 const imaging::TermSet& modalities);
+struct StudyListing {
+  std::vector<PacsImage> images;
+  std::map<std::string, std::string> skipped_series;  // Their modalities, by Series Instance UID.
+  Status completeness;                                // An error if the PACS has truncated a listing.
+};
+
+// Of the series whose Modality is in `modalities`, or is not returned. A listing is checked against the PACS's own
+// count, or without one against its limit for studies.
+Result<StudyListing> list_study_images(const QuerySender& send_query, const std::string& study_uid,
+                                       const imaging::TermSet& modalities, AnswerLimit& limit);
 
 // The patient, accession number and date of each match, in UTF-8.
 Result<std::vector<imaging::DicomAttributes>> read_study_attributes(const QuerySender& send_query,

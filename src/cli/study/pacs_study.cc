@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "base/local_time.h"
+#include "cli/field_output.h"
 #include "cli/study/accession_file.h"
 #include "cli/study/daily_window.h"
 #include "cli/study/pacs_retriever.h"
@@ -98,9 +99,16 @@ std::chrono::minutes get_local_time_of_day() {
   return std::chrono::minutes(60 * time.hour() + time.minute());
 }
 
-// The gateway may have approved its description since.
-bool is_unapproved(const StudyRow& row) {
-  return imaging::find_unapproved_description({.message = row.at("error")}).has_value();
+// A model that takes every modality does not say which of an archive's series are meant.
+Result<imaging::TermSet> select_modalities(const PacsStudyOptions& options, const imaging::TermSet& model_modalities) {
+  if (!options.modalities.empty()) {
+    return imaging::TermSet(options.modalities.begin(), options.modalities.end());
+  }
+  if (model_modalities.contains(imaging::kAnyTerm)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "the model takes every modality; select the series to retrieve with --modalities, such as CR,DX"};
+  }
+  return model_modalities;
 }
 
 // The workers take turns at the PACS, so it serves one operation at a time, and no image waits for a worker.
@@ -108,8 +116,13 @@ class PacsStudyRun {
  public:
   // Each of `selectors` is a date or an accession number.
   PacsStudyRun(const StudyOptions& options, StudyScorer& scorer, PacsRetriever& retriever, DailyWindow window,
-               std::vector<std::string> selectors)
-      : options_(options), scorer_(scorer), retriever_(retriever), window_(window), selectors_(std::move(selectors)) {
+               std::vector<std::string> selectors, imaging::TermSet modalities)
+      : options_(options),
+        scorer_(scorer),
+        retriever_(retriever),
+        window_(window),
+        selectors_(std::move(selectors)),
+        modalities_(std::move(modalities)) {
     for (const StudyRow& row : scorer.get_file().get_rows()) {
       existing_rows_[row.at("scan")] = row;
     }
@@ -122,7 +135,12 @@ class PacsStudyRun {
     }
     const size_t absent_count = count_absent_images();
     const Status removal_status = scorer_.get_file().remove_superseded_rows(kImageNamePrefix);
-    TWINFER_RETURN_IF_ERROR(scorer_.print_summary(listed_names_.size()));
+    const Status summary_status = scorer_.print_summary(listed_names_.size());
+    for (const auto& [modality, series_uids] : skipped_series_) {
+      fmt::print("{} series of the modality {} not retrieved, since --modalities is {}\n", series_uids.size(),
+                 escape_text(modality, /*escapes_controls=*/true), fmt::join(modalities_, ","));
+    }
+    TWINFER_RETURN_IF_ERROR(summary_status);
     TWINFER_RETURN_IF_ERROR(removal_status);
     if (failed_search_count_ > 0) {
       return make_error(ErrorCode::kUnavailable, "{} searches have failed, so images may be missing",
@@ -155,7 +173,7 @@ class PacsStudyRun {
   Result<StudyRow> create_row(const PacsImage& image, Result<std::string> contents) {
     TWINFER_ASSIGN_OR_RETURN(StudyRow row, scorer_.start_row(format_image_name(image.uids), contents));
     if (const auto existing = existing_rows_.find(row["scan"]);
-        existing != existing_rows_.end() && !is_unapproved(existing->second) &&
+        existing != existing_rows_.end() && !is_revocable_exclusion(existing->second) &&
         existing->second.at("file_sha256") == row["file_sha256"]) {
       return StudyRow();
     }
@@ -174,7 +192,7 @@ class PacsStudyRun {
         scorer_.show_progress(selector_index_);
         const std::string& selector = selectors_[selector_index_++];
         check_search(selector, options_.pacs.study_dates.empty()
-                                   ? find_studies_by_accession_number(send_query_, selector, study_uids_)
+                                   ? find_studies_by_accession_number(send_query_, selector, answer_limit_, study_uids_)
                                    : find_studies_by_date(send_query_, selector, options_.pacs.assumes_study_times,
                                                           answer_limit_, study_uids_));
         continue;
@@ -187,11 +205,14 @@ class PacsStudyRun {
 
   // An image with a row is retrieved again if that row may be outdated. It stays until the new one is written.
   Status queue_study_images(const std::string& study_uid) {
-    TWINFER_ASSIGN_OR_RETURN(const std::vector<PacsImage> images,
-                             list_study_images(send_query_, study_uid, modalities_));
+    TWINFER_ASSIGN_OR_RETURN(const StudyListing listing,
+                             list_study_images(send_query_, study_uid, modalities_, answer_limit_));
+    for (const auto& [series_uid, modality] : listing.skipped_series) {
+      skipped_series_[modality].insert(series_uid);
+    }
     listed_study_uids_.insert(study_uid);
     std::optional<Result<std::vector<imaging::DicomAttributes>>> studies;
-    for (const PacsImage& image : images) {
+    for (const PacsImage& image : listing.images) {
       const std::string name = format_image_name(image.uids);
       if (!listed_names_.insert(name).second) {
         continue;
@@ -201,14 +222,14 @@ class PacsStudyRun {
         studies = read_study_attributes(send_query_, study_uid);
       }
       const auto has_conflict = [&](const auto& study) { return has_conflicting_attributes(existing->second, study); };
-      if (existing == existing_rows_.end() || is_unapproved(existing->second) || !studies.value().is_ok() ||
+      if (existing == existing_rows_.end() || is_revocable_exclusion(existing->second) || !studies.value().is_ok() ||
           std::ranges::any_of(*studies.value(), has_conflict)) {
         images_.push_back(image);
       } else {
         scorer_.record_row(name, StudyRow());
       }
     }
-    return {};
+    return listing.completeness;
   }
 
   // Of the rows that this run selects, but has not listed.
@@ -285,7 +306,7 @@ class PacsStudyRun {
   PacsRetriever& retriever_;
   const DailyWindow window_;
   const std::vector<std::string> selectors_;
-  const imaging::TermSet modalities_{options_.pacs.modalities.begin(), options_.pacs.modalities.end()};
+  const imaging::TermSet modalities_;
   std::map<std::string, StudyRow> existing_rows_;  // By `scan`. Constant after the construction.
   const QuerySender send_query_ = [this](const char* level, const gateway::QueryKeys& keys) {
     return run_pacs_operation<gateway::QueryAnswer>([&] { return retriever_.send_query(level, keys); });
@@ -297,6 +318,7 @@ class PacsStudyRun {
   std::deque<PacsImage> images_;
   std::set<std::string> listed_names_;
   std::set<std::string> listed_study_uids_;
+  std::map<std::string, std::set<std::string>> skipped_series_;  // Their UIDs, by modality.
   AnswerLimit answer_limit_;
   size_t failed_search_count_ = 0;
   TimePoint next_retrieval_time_;
@@ -316,12 +338,16 @@ Status run_pacs_study(const StudyOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(std::vector<std::string> selectors, pacs.study_dates.empty()
                                                                    ? read_accession_numbers(pacs.accession_file)
                                                                    : list_dates(pacs.study_dates));
+  retrieval.store_timeout =
+      std::clamp(from_seconds(options.outage_timeout_s), kPacsRetryDelay, retrieval.store_timeout);
   spdlog::set_level(spdlog::level::warn);  // Of the listener.
   PacsRetriever retriever(std::move(retrieval));
   TWINFER_RETURN_IF_ERROR(retriever.start_listening());
   TWINFER_ASSIGN_OR_RETURN(const auto scorer, StudyScorer::start_study(options));
+  TWINFER_ASSIGN_OR_RETURN(imaging::TermSet modalities, select_modalities(pacs, scorer->get_model_modalities()));
   scorer->start_progress(selectors.size());
-  return PacsStudyRun(options, *scorer, retriever, window, std::move(selectors)).evaluate_images();
+  return PacsStudyRun(options, *scorer, retriever, window, std::move(selectors), std::move(modalities))
+      .evaluate_images();
 }
 
 }  // namespace twinfer::cli

@@ -113,7 +113,7 @@ class MovedScanIndex {
 };
 
 // The row of an excluded file has no result, so a file that was repaired since gets a new row instead, as does one
-// whose description the gateway may have approved since. A file with another SOP Instance UID may be another patient's,
+// that the gateway may accept by now. A file with another SOP Instance UID may be another patient's,
 // under the same relative path in another working directory.
 Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, StudyFile& file) {
   std::map<std::filesystem::path, std::filesystem::path> scans_by_name;
@@ -141,7 +141,7 @@ Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, 
     }
     const Result<std::string> contents = read_file(*scan, imaging::kMaxFileByteCount);
     if (const auto digest = format_file_digest(contents); !digest.is_ok() || *digest == row.at("file_sha256")) {
-      return digest.is_ok() && imaging::find_unapproved_description({.message = row.at("error")});
+      return digest.is_ok() && is_revocable_exclusion(row);
     }
     if (const std::string& uid = row.at("sop_instance_uid"); !uid.empty()) {
       const Result<DicomAttributes> attributes =

@@ -20,6 +20,9 @@ constexpr Duration kStudyResponseTimeout = 120s;
 constexpr Duration kMinStudyResponseTimeout = 30s;
 constexpr Duration kStudyRetryDelay = 500ms;
 constexpr int kPollSeconds = 10;
+// A stored result may be of an image that is no longer eligible, and its masks may exceed a response's limit.
+constexpr std::pair kRevalidationHeader("Cache-Control", "no-cache");
+constexpr std::pair kMinimalResultHeader("Prefer", "return=minimal");
 
 constexpr std::pair<const char*, std::string DicomAttributes::*> kAttributeColumns[] = {
     {"patient_id", &DicomAttributes::patient_id},
@@ -140,6 +143,12 @@ bool has_conflicting_attributes(const StudyRow& row, const DicomAttributes& attr
   });
 }
 
+bool is_revocable_exclusion(const StudyRow& row) {
+  const std::string& message = row.at("error");
+  return row.at("status") == "excluded" &&
+         (imaging::depends_on_site({.message = message}) || message.find("http.max_body_mib") != std::string::npos);
+}
+
 Result<std::unique_ptr<StudyScorer>> StudyScorer::start_study(const StudyOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(GatewayClient gateway, GatewayClient::create(options.gateway));
   TWINFER_ASSIGN_OR_RETURN(StudyFile file, StudyFile::open_file(options.output_path));
@@ -152,8 +161,7 @@ Result<std::unique_ptr<StudyScorer>> StudyScorer::start_study(const StudyOptions
   TWINFER_RETURN_IF_ERROR(file.start_appending(std::move(columns)));
   const Json thresholds = metadata.value("thresholds", Json::object());
   TWINFER_RETURN_IF_ERROR(check_findings(file.get_rows(), thresholds, options.output_path));
-  return std::unique_ptr<StudyScorer>(
-      new StudyScorer(options, std::move(gateway), std::move(file), metadata.at("versions").at(0), thresholds));
+  return std::unique_ptr<StudyScorer>(new StudyScorer(options, std::move(gateway), std::move(file), metadata));
 }
 
 Result<StudyRow> StudyScorer::start_row(const std::string& name, const Result<std::string>& contents) const {
@@ -242,17 +250,26 @@ Status StudyScorer::print_summary(size_t scan_count) {
   return fatal_status_;
 }
 
+// A result that was stored before 0.3.0 has no range check, so such a scan is evaluated again under a second key.
 Result<Json> StudyScorer::submit_scan(std::string contents, const std::string& digest) {
-  return send_with_retries(
-      fmt::format("/v1/models/{}/requests?priority=backfill&version={}", options_.model_name, version_),
-      {{{"Idempotency-Key", fmt::format("study:{}:{}", version_, digest)}}, std::move(contents)},
-      ErrorCode::kInvalidArgument);
+  const std::string target =
+      fmt::format("/v1/models/{}/requests?priority=backfill&version={}", options_.model_name, version_);
+  const std::string key = fmt::format("study:{}:{}", version_, digest);
+  transport::HttpUpload upload = {{{"Idempotency-Key", key}, kRevalidationHeader, kMinimalResultHeader},
+                                  std::move(contents)};
+  TWINFER_ASSIGN_OR_RETURN(Json request, send_with_retries(target, upload, ErrorCode::kInvalidArgument));
+  if (!request.value("is_out_of_range", Json(false)).is_null()) {
+    return request;
+  }
+  upload.headers["Idempotency-Key"] = key + ":checked";
+  return send_with_retries(target, upload, ErrorCode::kInvalidArgument);
 }
 
 Result<Json> StudyScorer::wait_for_result(Json request) {
   const std::string target = fmt::format("/v1/requests/{}?wait_s={}", request.value("request_id", ""), kPollSeconds);
   while (request["status"] == "pending") {
-    TWINFER_ASSIGN_OR_RETURN(request, send_with_retries(target, {.is_post = false}, ErrorCode::kNotFound));
+    TWINFER_ASSIGN_OR_RETURN(request, send_with_retries(target, {.headers = {kMinimalResultHeader}, .is_post = false},
+                                                        ErrorCode::kNotFound));
   }
   if (request["status"] != "succeeded") {
     return Error{ErrorCode::kUnavailable, request.value("error", "")};

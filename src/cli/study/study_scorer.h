@@ -10,6 +10,7 @@
 #include "cli/progress_bar.h"
 #include "cli/study/study_file.h"
 #include "imaging/decoder_pool.h"
+#include "imaging/eligibility.h"
 
 namespace twinfer::cli {
 
@@ -21,7 +22,7 @@ struct PacsStudyOptions {
   std::string study_dates;
   bool assumes_study_times = false;
   std::filesystem::path accession_file;
-  std::vector<std::string> modalities = {"CR", "DX"};
+  std::vector<std::string> modalities;  // Empty: the model's.
   double max_rate = 5;
   std::string hours;
   std::filesystem::path ca_certificate;
@@ -49,6 +50,9 @@ bool has_equal_attributes(const StudyRow& left, const StudyRow& right);
 // Whether `attributes`, in UTF-8, has a value that differs from the row's.
 bool has_conflicting_attributes(const StudyRow& row, const imaging::DicomAttributes& attributes);
 
+// Whether the row is an exclusion that a change of the gateway's settings or erasures may have outdated.
+bool is_revocable_exclusion(const StudyRow& row);
+
 // Thread-safe, except for get_file() and start_progress().
 class StudyScorer {
  public:
@@ -56,6 +60,7 @@ class StudyScorer {
   static Result<std::unique_ptr<StudyScorer>> start_study(const StudyOptions& options);
 
   StudyFile& get_file() { return file_; }
+  const imaging::TermSet& get_model_modalities() const { return model_modalities_; }
   void start_progress(size_t total_count) { progress_.emplace(total_count); }
 
   // The three steps of a row. `contents` has kInvalidArgument for a file that is too large.
@@ -78,11 +83,12 @@ class StudyScorer {
  private:
   using Json = nlohmann::ordered_json;
 
-  StudyScorer(const StudyOptions& options, GatewayClient gateway, StudyFile file, std::string version, Json thresholds)
+  StudyScorer(const StudyOptions& options, GatewayClient gateway, StudyFile file, const Json& metadata)
       : options_(options),
         gateway_(std::move(gateway)),
-        version_(std::move(version)),
-        thresholds_(std::move(thresholds)),
+        version_(metadata.at("versions").at(0)),
+        thresholds_(metadata.value("thresholds", Json::object())),
+        model_modalities_(metadata.value("modalities", imaging::Eligibility().modalities)),
         file_(std::move(file)) {}
 
   Result<Json> submit_scan(std::string contents, const std::string& digest);
@@ -94,6 +100,7 @@ class StudyScorer {
   const GatewayClient gateway_;
   const std::string version_;
   const Json thresholds_;  // By label.
+  const imaging::TermSet model_modalities_;
   imaging::DecoderPool decoders_{{.process_count = 2}};
 
   std::recursive_mutex mutex_;

@@ -126,7 +126,7 @@ class Association {
     caller_ = {"dicom", calling_title, peer_address, get_certificate_name()};
     T_ASC_RejectParameters rejection = {ASC_RESULT_REJECTEDPERMANENT, ASC_SOURCE_SERVICEUSER};
     std::string cause;
-    if (!context_.config.calling_ae_titles.contains(calling_title)) {
+    if (!context_.config.accepts_any_calling_title && !context_.config.calling_ae_titles.contains(calling_title)) {
       rejection.reason = ASC_REASON_SU_CALLINGAETITLENOTRECOGNIZED;
       cause = "it is not in dicom.calling_ae_titles";
     } else if (called_title != context_.config.ae_title) {

@@ -16,6 +16,7 @@ struct DicomConfig {
   std::string ae_title = "TWINFER";
   std::optional<config::Address> listen_address;
   std::set<std::string> calling_ae_titles;
+  bool accepts_any_calling_title = false;  // Only a study's listener, which takes nothing but the instance it awaits.
   std::vector<transport::IpNetwork> sender_addresses;  // Empty: any.
   std::set<std::string> urgent_ae_titles;
   std::set<std::string> backfill_ae_titles;

@@ -314,6 +314,7 @@ Json describe_model(const model::ModelVersion& version) {
           {"inputs", Json::array({input})},
           {"outputs", std::vector<Json>(outputs.begin(), outputs.end())},
           {"labels", manifest.labels},
+          {"modalities", manifest.eligibility.modalities},
           {"thresholds", std::move(thresholds)}};
 }
 

@@ -8,8 +8,20 @@ namespace {
 
 constexpr double kMaxWaitSeconds = 60;
 
+// RFC 7240.
+bool prefers_minimal_result(const HttpRequest& request) { return request.get_header("Prefer") == "return=minimal"; }
+
+// A minimal result has no heat maps and no masks.
+Json describe_upload(RequestRecord record, bool is_minimal) {
+  if (is_minimal && record.logits_fixed_point.size() > record.version->manifest.labels.size()) {
+    record.logits_fixed_point.resize(record.version->manifest.labels.size());
+  }
+  return describe_request(record);
+}
+
 Result<Acceptance> accept_upload(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(Submission submission, parse_submission(request, Interface::kUpload, "version"));
+  submission.revalidates_replay = request.get_header("Cache-Control") == "no-cache";
   if (request.parameters.contains("version")) {
     TWINFER_ASSIGN_OR_RETURN(submission.version_id, parse_version_id(request.get_parameter("version")));
   }
@@ -26,8 +38,8 @@ std::string get_location(const HttpRequest& request, const Acceptance& acceptanc
 }
 
 HttpResponse make_acceptance_response(const RequestRecord& record, int status, const std::string& location,
-                                      bool is_duplicate) {
-  HttpResponse response = make_json_response(describe_request(record), status);
+                                      bool is_duplicate, bool is_minimal) {
+  HttpResponse response = make_json_response(describe_upload(record, is_minimal), status);
   response.headers["Location"] = location;
   mark_replay(is_duplicate, response);
   return response;
@@ -36,18 +48,19 @@ HttpResponse make_acceptance_response(const RequestRecord& record, int status, c
 Result<HttpResponse> submit_upload(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance, accept_upload(context, request));
   context.service.record_read(request.caller, acceptance.record);
-  return make_acceptance_response(acceptance.record, 202, get_location(request, acceptance), acceptance.is_duplicate);
+  return make_acceptance_response(acceptance.record, 202, get_location(request, acceptance), acceptance.is_duplicate,
+                                  prefers_minimal_result(request));
 }
 
 Result<HttpResponse> infer_upload(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance, accept_upload(context, request));
   return respond_when_ended(
       context, request, acceptance.record, context.synchronous_timeout,
-      [location = get_location(request, acceptance),
-       is_duplicate = acceptance.is_duplicate](const RequestRecord& record) {
+      [location = get_location(request, acceptance), is_duplicate = acceptance.is_duplicate,
+       is_minimal = prefers_minimal_result(request)](const RequestRecord& record) {
         const RequestState state = record.state;
         const int status = state == RequestState::kSucceeded ? 200 : state == RequestState::kPending ? 202 : 502;
-        return make_acceptance_response(record, status, location, is_duplicate);
+        return make_acceptance_response(record, status, location, is_duplicate, is_minimal);
       });
 }
 
@@ -70,7 +83,9 @@ Result<HttpResponse> poll_request(const RouteContext& context, HttpRequest& requ
     TWINFER_RETURN_IF_ERROR(request.transfer_reservation(record.priority, record.version->manifest.name));
   }
   return respond_when_ended(context, request, record, from_seconds(wait_s),
-                            [](const RequestRecord& current) { return make_json_response(describe_request(current)); });
+                            [is_minimal = prefers_minimal_result(request)](const RequestRecord& current) {
+                              return make_json_response(describe_upload(current, is_minimal));
+                            });
 }
 
 // The gateway keeps no upload, so the client sends its file again. Only a holder of the scan can get the picture.

@@ -17,6 +17,25 @@ constexpr Duration kReceiptPollInterval = std::chrono::milliseconds(100);
 
 Error make_draining_error() { return {ErrorCode::kUnavailable, "the gateway is shutting down"}; }
 
+imaging::SiteFilter select_site_filter(const ServiceOptions& options, const model::Manifest& manifest) {
+  const std::vector<std::string>& names = options.filtered_model_names;
+  return names.empty() || std::ranges::count(names, manifest.name) > 0
+             ? options.site_filter
+             : imaging::SiteFilter{.approved_views = options.site_filter.approved_views};
+}
+
+// An ID and its issuer come from one source, unless the headers and the file have the same ID.
+wire::ImageIdentifiers merge_upload_identifiers(wire::ImageIdentifiers headers, wire::ImageIdentifiers file) {
+  if (!file.patient_id().empty() && !list_stored_forms(file.patient_id()).contains(headers.patient_id())) {
+    return file;
+  }
+  if (file.patient_id().empty() && !headers.patient_id().empty()) {
+    file.clear_issuer_of_patient_id();
+  }
+  headers.MergeFrom(file);
+  return headers;
+}
+
 // Decodes one file for any number of models.
 class ScanDecoder {
  public:
@@ -68,11 +87,7 @@ class ScanDecoder {
   }
 
   Result<RingArray> prepare_scan(const model::Manifest& manifest) {
-    const std::vector<std::string>& names = options_.filtered_model_names;
-    const bool is_filtered = names.empty() || std::ranges::count(names, manifest.name) > 0;
-    const imaging::SiteFilter filter =
-        is_filtered ? options_.site_filter : imaging::SiteFilter{.approved_views = options_.site_filter.approved_views};
-    return model::prepare_scan(file_, manifest, filter, needs_preview(manifest));
+    return model::prepare_scan(file_, manifest, select_site_filter(options_, manifest), needs_preview(manifest));
   }
 
   // Empty for a null `preview`.
@@ -300,7 +315,8 @@ Result<Acceptance> RequestService::accept_upload(const Submission& submission, B
   const auto add_file_identifiers = [&]() -> Status {
     if (file != nullptr && imaging::is_dicom(file->get_contents())) {
       TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, file->read_dicom_attributes());
-      request.origin.mutable_identifiers()->MergeFrom(get_image_identifiers(attributes));
+      *request.origin.mutable_identifiers() =
+          merge_upload_identifiers(submission.identifiers, get_image_identifiers(attributes));
     }
     return {};
   };
@@ -314,6 +330,12 @@ Result<Acceptance> RequestService::accept_upload(const Submission& submission, B
         std::optional<RequestRecord> first_record,
         spool_->get_admission().find_equal_request(key, submission.priority, request.record.timeout));
     if (first_record) {
+      if (submission.revalidates_replay && file != nullptr && imaging::is_dicom(file->get_contents())) {
+        const model::Manifest& manifest = first_record->version->manifest;
+        TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, file->read_dicom_attributes());
+        TWINFER_RETURN_IF_ERROR(
+            imaging::check_attributes(attributes, manifest.eligibility, select_site_filter(options_, manifest)));
+      }
       return Acceptance{*std::move(first_record), true};
     }
   }

@@ -46,6 +46,8 @@ struct Submission {
   Caller caller;
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.
   wire::ImageIdentifiers identifiers;
+  // An upload whose attributes are no longer eligible is refused, even if its key has a request.
+  bool revalidates_replay = false;
 };
 
 // Created and destroyed on the event loop's thread. The references outlive it. Unless a comment says otherwise, a

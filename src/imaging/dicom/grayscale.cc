@@ -23,6 +23,18 @@ constexpr double kMaxClippedFraction = 0.9;
 // An image with fewer values is either a blank detector's noise, which is not stretched, or a drawing.
 constexpr size_t kMinStretchedValueCount = 16;
 
+// The frame's item of the functional group `sequence`, or the shared one. Without either, the attributes are top-level.
+DcmItem& find_functional_group(DcmItem& dataset, const DcmTagKey& sequence) {
+  for (const DcmTagKey& tag : {DCM_PerFrameFunctionalGroupsSequence, DCM_SharedFunctionalGroupsSequence}) {
+    DcmItem* groups = nullptr;
+    if (DcmItem* group = nullptr; dataset.findAndGetSequenceItem(tag, groups).good() &&
+                                  groups->findAndGetSequenceItem(sequence, group).good() && !group->isEmpty()) {
+      return *group;
+    }
+  }
+  return dataset;
+}
+
 // The first table of the sequence, if any.
 Result<std::optional<LookupTable>> read_first_table(DcmItem& dataset, const DcmTagKey& sequence,
                                                     bool has_signed_input) {
@@ -220,7 +232,9 @@ int32_t get_stored_value(uint32_t sample, const SampleFormat& format) {
 Result<Image> render_grayscale(DcmItem& dataset, const RawView& image, const SampleFormat& format, Windowing windowing,
                                bool needs_fractions) {
   TWINFER_ASSIGN_OR_RETURN(const bool is_inverted, read_inversion(dataset));
-  TWINFER_ASSIGN_OR_RETURN(const Transform modality_transform, read_modality_transform(dataset, format.is_signed));
+  TWINFER_ASSIGN_OR_RETURN(
+      const Transform modality_transform,
+      read_modality_transform(find_functional_group(dataset, DCM_PixelValueTransformationSequence), format.is_signed));
   std::vector<double> values(kRawValueCount);
   for (size_t sample = 0; sample < kRawValueCount; ++sample) {
     values[sample] = modality_transform(get_stored_value(sample, format));
@@ -229,7 +243,8 @@ Result<Image> render_grayscale(DcmItem& dataset, const RawView& image, const Sam
   const std::vector<bool> is_padding = find_padding_samples(dataset, format);
   Transform voi_transform;
   if (windowing == Windowing::kFromFile) {
-    TWINFER_ASSIGN_OR_RETURN(voi_transform, read_voi_transform(dataset, min_value < 0));
+    TWINFER_ASSIGN_OR_RETURN(
+        voi_transform, read_voi_transform(find_functional_group(dataset, DCM_FrameVOILUTSequence), min_value < 0));
   }
   const bool uses_extremes = !voi_transform && windowing != Windowing::kBitDepth;
   const Histogram histogram =

@@ -13,5 +13,7 @@ namespace twinfer::imaging {
 Image apply_patient_orientation(Image image, const DicomAttributes& attributes);
 // What that function does to the image. Absent if the attributes give no orientation that it uses.
 std::optional<Reorientation> find_patient_reorientation(const DicomAttributes& attributes);
+// Whether a radiograph of the trunk would be turned, but the modality or the body part is an unknown term.
+bool has_ambiguous_orientation(const DicomAttributes& attributes);
 
 }  // namespace twinfer::imaging
