@@ -142,7 +142,7 @@ Result<Acknowledgement> MllpClient::exchange_frames(const std::string& request, 
   }
   Error timeout_error = convert_transfer_error(asio::error::timed_out);
   do {
-    const Result<Acknowledgement> response = receive_acknowledgement(deadline).value_or(timeout_error);
+    Result<Acknowledgement> response = receive_acknowledgement(deadline).value_or(timeout_error);
     if (!response.is_ok() || response->control_id == control_id) {
       return response;
     }

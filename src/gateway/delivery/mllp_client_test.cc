@@ -31,7 +31,7 @@ class MllpClientTest : public ::testing::Test {
 
 TEST_F(MllpClientTest, WritesNothingAfterTheWriteDeadline) {
   EXPECT_FALSE(client_.send_message("message", "1", std::chrono::steady_clock::now(), std::chrono::seconds(1)).is_ok());
-  read_remaining_bytes();
+  EXPECT_TRUE(read_remaining_bytes());
   EXPECT_EQ(received_bytes_, "");
 }
 

@@ -73,8 +73,8 @@ Status RetractionSender::send_retraction(const DueRetraction& retraction, const 
                                                        retraction.image, leased->subject, leased->priority);
   context_.access_log.record_event({"hl7", destination_.name, destination_.address.host},
                                    {"retract_report", {retraction.request_id}});
-  const Status status = receiver_.send_message(message, get_retraction_control_id(retraction.request_id),
-                                               timing.write_deadline, kRetractionResponseTimeout);
+  Status status = receiver_.send_message(message, get_retraction_control_id(retraction.request_id),
+                                         timing.write_deadline, kRetractionResponseTimeout);
   if (status.is_ok() || !stop_token.stop_requested()) {  // The receiver may still process a cancelled message.
     TWINFER_RETURN_IF_ERROR(end_retraction(context_.database, retraction, leased->token, status.is_ok()));
   }
