@@ -119,6 +119,21 @@ def test_erasure_is_refused_if_it_selects_another_patients_note(gateway):
     assert [count_matches(gateway, name) for name in ("ERASED", "OTHER")] == [1, 1]
 
 
+@pytest.mark.parametrize("difference", ["issuer", "person"])
+def test_erasure_refuses_two_people_with_one_id_and_no_local_issuer(gateway, difference):
+    scans = [create_scan(index, PatientID="4711", PatientBirthDate="19500101") for index in range(2)]
+    if difference == "person":
+        scans[1].PatientName, scans[1].PatientBirthDate = "Birch^Ben", "19881231"
+    else:
+        for index, scan in enumerate(scans):
+            issuer = change_scan(Dataset(), UniversalEntityID=f"2.25.{index}", UniversalEntityIDType="ISO")
+            scan.IssuerOfPatientIDQualifiersSequence = [issuer]
+    gateway.store_scans(scans)
+    assert "matches 2 patients" in gateway.run_requests_command("erase", "--patient-id", "4711", check=False).stderr
+    gateway.run_requests_command("erase", "--study-uid", scans[0].StudyInstanceUID)
+    assert count_matches(gateway, "4711") == 1
+
+
 @pytest.mark.parametrize("command", ["start"])
 def test_spool_in_a_new_directory_needs_its_tombstone_file(gateway, request, command):
     gateway.store_scans([create_scan(PatientID="ERASED")])

@@ -227,6 +227,28 @@ size_t count_patients(const std::vector<const wire::ImageIdentifiers*>& images) 
   return patients.size();
 }
 
+// Beyond what count_patients() compares, two people with one Patient ID differ in their issuers' entity IDs, or in both
+// the name and the birth date.
+bool has_several_people(const std::vector<const wire::ImageIdentifiers*>& images) {
+  std::vector<const wire::ImageIdentifiers*> distinct_images;
+  for (const wire::ImageIdentifiers* image : images) {
+    const auto is_equal = [&](const auto* other) {
+      return other->patient_issuer_uid() == image->patient_issuer_uid() && other->name_tag() == image->name_tag() &&
+             other->birth_date_tag() == image->birth_date_tag();
+    };
+    if (image->patient_id().empty() || std::ranges::any_of(distinct_images, is_equal)) {
+      continue;
+    }
+    if (std::ranges::any_of(distinct_images, [&](const auto* other) {
+          return compare_patients(*other, *image) != PatientComparison::kSame;
+        })) {
+      return true;
+    }
+    distinct_images.push_back(image);
+  }
+  return false;
+}
+
 std::vector<std::string> convert_to_row_ids(std::span<const RequestId> ids) {
   std::vector<std::string> row_ids;
   std::ranges::transform(ids, std::back_inserter(row_ids), &RequestId::to_bytes);
@@ -362,7 +384,8 @@ Status SearchResult::check_single_patient() const {
       }
     }
   }
-  if (const size_t patient_count = count_patients(images); patient_count > 1) {
+  if (const size_t patient_count = std::max<size_t>(count_patients(images), has_several_people(images) ? 2 : 0);
+      patient_count > 1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the selection matches {} patients, expected one, so nothing has changed; find them, and select "
                       "one by its patient ID and issuer, its study or its requests",
