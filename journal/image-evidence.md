@@ -35,4 +35,16 @@ A request stores 16 bits for each descriptive attribute, so that a recheck sees 
 
 ## Cost
 
-Not yet measured.
+60 small images with a Patient ID and a Study Time, and no issuer, were delivered to each PACS. The queries are counted in its log, per attempt or recheck. "After a restart" is a backlog, and
+"live" one sender in sequence, which also limits the rate. Release 0.3.0 and this change ran alternately, three times each, with the whole cluster on 4 cores of an Intel family 6 model 106 at a
+load average above 100. So the rates are noisy, and no real radiograph's transfer was timed.
+
+| PACS | Case | C-FIND before | C-FIND after | C-GET per report | Images/s before | Images/s after |
+|---|---|---|---|---|---|---|
+| Orthanc 1.10.1 | Live | 3 | 5 | 0 | 33, 34, 35 | 30, 33, 27 |
+| Orthanc 1.10.1 | After a restart | 3 | 5 | 1 | 53, 33, 33 | 22, 40, 22 |
+| `dcmqrscp --check-find` | Live | 3.0 | 6.0 to 6.2 | 0 | 36, 29, 34 | 29, 31, 38 |
+| `dcmqrscp --check-find` | After a restart | 3.1 to 3.3 | 6.3 to 6.5 | 1.1 | 77, 41, 51 | 32, 47, 31 |
+
+The further queries are the image's own attributes, the search for a copy, and, if the PACS returns no Modalities in Study, the search for notes. Without C-GET only the first is sent. The cause
+of the fractions with `dcmqrscp` was not examined. Each attempt also reads the spool twice more. `tests/test_retrieval_access.py` shows that both archives deliver without C-GET, across a restart.
