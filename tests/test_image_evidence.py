@@ -7,7 +7,7 @@ import pydicom
 import pytest
 from conftest import wait_until
 from harness.dicom_files import encode_dataset
-from hl7_receiver import Hl7Receiver, get_field
+from hl7_receiver import Hl7Receiver, get_field, is_retraction
 from mock_pacs import SUCCESS, MockPacs, create_scan
 from pydicom import uid
 from small_models import IMAGE_SIZE
@@ -152,7 +152,7 @@ def test_own_report_reverts_no_correction(site):
     scan = create_patient_scan(AccessionNumber="FORMER", PatientName="Unknown^Trauma")
     deliver_scan(site, scan)
     deliver_scan(site, change_scan(scan, AccessionNumber="RIGHT", **OTHER_PERSON))
-    message = site.receiver.wait_for_message(scan, count=2)
+    _, message = (item for item in site.receiver.find_messages(scan) if not is_retraction(item))
     fields = [get_field(message, *field) for field in [("OBR", 18), ("PID", 5), ("PID", 7)]]
     assert fields == ["RIGHT", *OTHER_PERSON.values()]
 
@@ -256,6 +256,16 @@ def test_note_that_only_the_gateway_gets_after_the_delivery_retracts_the_result(
     assert get_recheck(site, scan)["alert"] == "image_absent"
 
 
+def test_note_retracts_the_message_of_a_study_that_the_pacs_has_deleted(site):
+    resources = deliver_scan(site, scan := create_patient_scan())
+    site.orthanc.send_request(f"/studies/{resources['ParentStudy']}", method="DELETE")
+    wait_for_rechecks(site)
+    assert site.receiver.find_retractions(scan) == []
+    note = encode_dataset(create_note(scan, "113037", [scan.SOPInstanceUID]))
+    site.gateway.send_request("/dicomweb/studies", note, {"Content-Type": "application/dicom"})
+    wait_until(lambda: site.receiver.find_retractions(scan), 60)
+
+
 class UnnoticedCorrectionError(Exception):
     """Distinguishes an expected failure from a failure of its set-up."""
 
@@ -311,9 +321,21 @@ def test_image_that_returns_after_its_retraction_gets_a_new_report(site):
 
 
 def test_reimported_study_gets_a_new_report(site):
+    """Only once without a person, so that a PACS that returns no report cannot cause an endless series of them."""
+
+    def import_study_again():
+        site.orthanc.send_request(f"/studies/{resources['ParentStudy']}", method="DELETE")
+        site.archive_instance(scan)
+        site.send_to_gateway(scan)
+
     resources = deliver_scan(site, scan := create_patient_scan())
-    site.orthanc.send_request(f"/studies/{resources['ParentStudy']}", method="DELETE")
-    site.archive_instance(scan)
+    import_study_again()
+    wait_until(lambda: read_instances(site, scan, "SR"), 60)
+    assert wait_for_outcome(site, scan) == "delivered"
+    import_study_again()
+    wait_until(lambda: get_recheck(site, scan, 1).get("alert") == "report_missing", 60)
+    wait_for_rechecks(site)
+    assert len(list_requests(site, scan)) == 2
     site.send_to_gateway(scan)
     wait_until(lambda: read_instances(site, scan, "SR"), 60)
 

@@ -11,6 +11,9 @@
 **Rejected.** Letting a resend supersede a request that a recheck has found orphaned: rechecks are daily, so most re-imports are never seen, and a late duplicate of a
 moved study would get a report that waits for ever. Rebuilding the report from the stored result: its attributes and preview are erased at the delivery.
 
+The first version resubmitted for every missing report. That is a resend for the image's other models, so with a PACS that returns no report they would have replaced each other's reports
+without end. A request that supersedes another now gets only the alert.
+
 **Replaced tests.** Three tests with the default schedule expected the note in the first recheck. They now expect the alert there, with the same instances and no note. Two then
 restart with a short interval and make their former assertions; the third is about who sees the alert.
 

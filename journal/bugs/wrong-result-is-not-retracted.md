@@ -11,7 +11,7 @@ A note that reached the gateway after the delivery had no effect with a PACS tha
 queues the HL7 retraction, and sends each DICOM destination a note. A successor's recheck includes its predecessors. A note or a refused correction makes a recheck due.
 
 **Rejected.** Retracting whenever the spool has a successor with another input: a delayed copy is such a successor, and would retract the right report. So the
-retrieved pixels decide. A study that has moved or is gone retracts nothing, since a merge of Patient IDs looks the same. It keeps `copy_orphaned`.
+retrieved pixels decide. A study that has moved or is gone retracts nothing by itself, since a merge of Patient IDs looks the same. It keeps `copy_orphaned`.
 
 **Cost.** With a PACS that ignores notes, a correction of the pixels now raises `image_absent` until a person deletes the former report. A further destination's note lists
 the overlay even if none was stored there. A note whose list is too long to store names no image, and retracts nothing.

@@ -43,8 +43,13 @@ Result<RecheckState> check_report_exists(RecheckContext& context, const Rechecke
 // `verdict` has no image. A study that has moved as a whole has taken its reports along.
 Result<RecheckState> handle_wrong_result(RecheckContext& context, const RecheckedRequest& request, RecheckState state,
                                          const ImageVerdict& verdict, std::span<const ResultInstance> instances) {
-  if (instances.empty() && list_copy_destinations(request).empty()) {
+  const bool has_copies = !list_copy_destinations(request).empty();
+  if (instances.empty() && !has_copies) {
     return state;
+  }
+  // Unlike an absence, a contradiction is no merge of patients, whatever has become of the study.
+  if (has_copies && verdict.state == ImageState::kConflicting && !request.stored.skips_query()) {
+    state.set_is_retracted(true);
   }
   TWINFER_ASSIGN_OR_RETURN(
       const QueryMatches studies,

@@ -38,12 +38,14 @@ std::map<std::string, PacsAssociation> create_copy_associations(const DicomConfi
   return associations;
 }
 
-// A cancellation or a drop has ended a report for good.
+// A cancellation or a drop has ended a report for good. A resubmission is a resend for the image's other models, so in
+// a PACS that returns no report, their successors would replace each other without end.
 bool needs_resubmission(const wire::SpooledRequest& stored) {
   const wire::RecheckState& state = stored.recheck();
-  return (state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED ||
-          state.alert() == wire::RecheckState::ALERT_REPORT_MISSING) &&
-         !state.is_orphaned() && state.error_message().empty() &&
+  const bool lacks_report =
+      state.alert() == wire::RecheckState::ALERT_REPORT_REJECTED ||
+      (state.alert() == wire::RecheckState::ALERT_REPORT_MISSING && stored.superseded_ids().empty());
+  return lacks_report && !state.is_orphaned() && state.error_message().empty() &&
          stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED;
 }
 
