@@ -125,11 +125,8 @@ def test_reference_reports_clamping_per_scan(upper_limit, compile_model, compute
     assert [line.count("activations clamped") for line in lines] == expected_counts
 
 
-ROUNDING_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="32-bit rings certify no rounding error")
-
-
 @pytest.mark.parametrize(
-    "tolerance", [pytest.param(1e-4, id="clamping"), pytest.param(TOLERANCE, id="rounding", marks=ROUNDING_LIMIT)]
+    "tolerance", [pytest.param(1e-4, id="clamping"), pytest.param(TOLERANCE, id="rounding")]
 )
 def test_unusual_scan_is_accurate_or_gets_no_score(tolerance, compile_model, run_twinfer, tmp_path):
     pattern = np.random.default_rng(0).integers(2, size=(96, 96))

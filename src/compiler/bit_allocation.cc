@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "compiler/decision_nodes.h"
 #include "compiler/rewrites.h"
 #include "compiler/spline_fitting.h"
 #include "protocol/cost_model.h"
@@ -33,6 +34,11 @@ constexpr double kResidualBatchShare = 0.9;
 constexpr double kBiasVarianceFactor = 2;
 // If the rings limit the precision, this factor on the best miss rate saves several percent of the bytes.
 constexpr double kRingLimitedFactor = 1.2;
+// The Hessians omit the directions in which no calibration scan varies. For those, a convolution's typical weight has at
+// least this many integer steps, as far as its ring allows.
+constexpr double kMinWeightStepCount = 4;
+// In the layer that gives logits, the relative error of the weights is also that of a rare finding's large logit.
+constexpr double kMinLogitWeightStepCount = 256;
 constexpr double kMinLogPrice = -16;
 constexpr double kMaxLogPrice = 64;
 
@@ -43,6 +49,8 @@ struct WeightNoise {
   double gain = 0;
   // The activation bits of the source plus the bits that weight residuals can add.
   int residual_bit_budget = 0;
+  // The root's accumulator bits should exceed the source's activation bits by at least this many.
+  int min_added_bits = 0;
 };
 
 struct Layer {
@@ -98,11 +106,29 @@ int estimate_residual_bit_budget(const Graph& graph, const GraphNode& convolutio
   return get_max_residual_sum_bits(max_ring_bits) - std::ilogb(sum) - 1;
 }
 
+// The accumulator bits beyond the input's activation bits at which the root mean square of the weights that are not 0 is
+// `step_count` integer steps.
+int compute_min_added_bits(const GraphNode& convolution, const ChannelVector& input_range,
+                           const ChannelVector& output_range, double step_count) {
+  double square_sum = 0;
+  for (Eigen::Index row = 0; row < convolution.weights.rows(); ++row) {
+    for (Eigen::Index channel = 0; channel < convolution.weights.cols(); ++channel) {
+      const double weight = convolution.weights(row, channel) * input_range[get_input_channel(convolution, row, channel)] /
+                            output_range[channel];
+      square_sum += weight * weight;
+    }
+  }
+  const auto weight_count = static_cast<double>((convolution.weights.array() != 0).count());
+  const double bits = square_sum > 0 ? std::log2(step_count / std::sqrt(square_sum / weight_count)) : -INFINITY;
+  return static_cast<int>(std::ceil(std::clamp<double>(bits, -kWideRingBits, kWideRingBits)));
+}
+
 std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
                                    int max_ring_bits) {
   const std::vector<NodeIndex> roots = find_roots(graph);
   const std::vector<std::vector<NodeIndex>> channel_sources = find_channel_sources(graph);
   const std::vector<double> opened_element_counts = count_opened_elements(graph);
+  const std::vector<bool> is_logit = find_logit_nodes(graph);
   const protocol::WidthCosts& costs = protocol::get_width_costs();
   std::vector<Layer> layers(graph.nodes.size());
   for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
@@ -165,9 +191,12 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
       for (size_t channel = 0; channel < sources.size(); ++channel) {
         gains[sources[channel]] += channel_gains[channel];
       }
+      const int min_added_bits =
+          compute_min_added_bits(node, ranges[node.inputs[0]], ranges[roots[index]],
+                                 is_logit[index] ? kMinLogitWeightStepCount : kMinWeightStepCount);
       for (const auto& [source, gain] : gains) {
         layer.incoming.push_back(
-            {source, roots[index], gain, estimate_residual_bit_budget(graph, node, max_ring_bits)});
+            {source, roots[index], gain, estimate_residual_bit_budget(graph, node, max_ring_bits), min_added_bits});
         layers[source].outgoing.push_back(layer.incoming.back());
       }
     } else if (node.kind == NodeKind::kThreshold) {
@@ -193,7 +222,7 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
 // The relative variance from rounding a layer's weights.
 double compute_weight_variance(const Layer& layer, const std::vector<Precision>& precisions) {
   double variance = 0;
-  for (const auto& [source, root, gain, residual_bit_budget] : layer.incoming) {
+  for (const auto& [source, root, gain, residual_bit_budget, min_added_bits] : layer.incoming) {
     const int input_bits = precisions[source].activation_bits;
     const int residual_bits = std::clamp(residual_bit_budget - input_bits, 0, layer.residual_bits);
     variance += std::ldexp(gain, 2 * (input_bits - precisions[root].accumulator_bits - residual_bits));
@@ -238,6 +267,9 @@ std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const
                          compute_parameter_variance(layers[index], index, precisions) /
                          std::max(layers[index].accumulator_cost, 1e-9);
     const int best_bits = static_cast<int>(std::ceil(std::log2(std::clamp(ratio, 1.0, 0x1p80)) / 2));
+    for (const WeightNoise& weights : layers[index].incoming) {
+      minimum = std::max(minimum, precisions[weights.source].activation_bits + weights.min_added_bits);
+    }
     bits = std::min(std::max(best_bits, minimum), max_accumulator_bits[index]);
   };
   std::vector<int> min_accumulator_bits(layers.size(), kMinBits);

@@ -99,6 +99,22 @@ std::vector<DecisionNode> find_decision_nodes(const Graph& graph) {
   return decisions;
 }
 
+std::vector<bool> find_logit_nodes(const Graph& graph) {
+  std::vector<bool> is_logit(graph.nodes.size());
+  for (const GraphOutput& output : graph.outputs) {
+    is_logit[output.node] = is_logit[output.node] || output.has_client_activation() || !graph.is_map(output);
+  }
+  for (const DecisionNode& decision : find_decision_nodes(graph)) {
+    is_logit[graph.nodes[decision.index].inputs[0]] = true;
+  }
+  for (NodeIndex index = graph.nodes.size(); index-- > 1;) {
+    for (const NodeIndex input : graph.nodes[index].inputs) {
+      is_logit[input] = is_logit[input] || (is_logit[index] && only_moves_or_scales(graph.nodes[index]));
+    }
+  }
+  return is_logit;
+}
+
 std::vector<Matrix> evaluate_at_boundaries(const Graph& graph, std::span<const DecisionNode> decisions,
                                            const Matrix& input, std::mt19937& generator) {
   const double fraction = draw_number(generator, kMinBoundaryFraction, 1 - kMinBoundaryFraction);
@@ -121,8 +137,11 @@ std::vector<Matrix> evaluate_at_boundaries(const Graph& graph, std::span<const D
 
 std::vector<Matrix> evaluate_at_limits(const Graph& graph, std::span<const DecisionNode> decisions, const Matrix& input,
                                        std::span<const ChannelVector> peaks, bool is_open) {
-  const auto move_to_limit = [&](const DecisionNode& decision, const Matrix& /*values*/, const auto& evaluate_node) {
+  const auto move_to_limit = [&](const DecisionNode& decision, Matrix& values, const auto& evaluate_node) {
     const GraphNode& node = graph.nodes[decision.index];
+    if (!is_saturating(node) && is_open) {
+      values = -values;  // The other class of a Softmax becomes the likely one.
+    }
     Matrix result = evaluate_node();
     for (Eigen::Index channel = 0; is_saturating(node) && channel < result.cols(); ++channel) {
       if (decision.is_final || (is_open && peaks[decision.index][channel] < get_upper_limit(node) / 2)) {

@@ -17,6 +17,9 @@ struct DecisionNode {
 // In ascending order. `graph` is rewritten.
 std::vector<DecisionNode> find_decision_nodes(const Graph& graph);
 
+// Indexed by node: whether no activation separates it from a decision node, a score or a map's activation.
+std::vector<bool> find_logit_nodes(const Graph& graph);
+
 // As evaluate_graph(), but adds a constant to each input channel of the `decisions`, which puts its largest element
 // near the decision boundary.
 std::vector<Matrix> evaluate_at_boundaries(const Graph& graph, std::span<const DecisionNode> decisions,

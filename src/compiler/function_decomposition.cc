@@ -13,6 +13,7 @@ constexpr int kProbeOctaveCount = 24;
 constexpr int kMaxProbeExponent = 96;
 constexpr int kMinSwitchExponent = -16;
 constexpr int kSwitchBisectionCount = 48;
+constexpr double kJumpMargin = 1e-12;
 // Relative to the input: what terms that cancel leave in double precision.
 constexpr double kCancellationError = 1e-14;
 // These are relative to the largest residual. A rectifier's table may extend to twice its width.
@@ -46,7 +47,9 @@ std::vector<double> find_transitions(std::span<const ScalarFunction> switches) {
           const double middle = (begin + end) / 2;
           ((function(middle) > 0) == is_positive ? end : begin) = middle;
         }
-        transitions.push_back(end);
+        // A jump lies between these two.
+        const double margin = kJumpMargin * std::max(std::abs(end), 1.0);
+        transitions.insert(transitions.end(), {end - margin, end + margin});
       }
     }
   }

@@ -146,7 +146,7 @@ std::optional<Coverage> find_map_coverage(const Graph& graph, const GraphOutput&
     return whole_input;
   }
   const NodeGeometry geometry = GeometryTracker(graph, side).find_geometry(map.node);
-  if (geometry.step[0] <= 0) {
+  if (geometry.step[0] <= 0 || geometry.has_conflicting_coverage) {
     return std::nullopt;
   }
   const double step = geometry.step.mean();
@@ -154,13 +154,12 @@ std::optional<Coverage> find_map_coverage(const Graph& graph, const GraphOutput&
   const Coverage receptive_fields{center + (1 - step) / 2, cell_count * step};
   const double drift = (geometry.step[1] - geometry.step[0]) * cell_count;
   // A decoder's branches have many offsets, and its training has aligned their sum with the image.
-  const bool is_decoded = !geometry.is_global && geometry.center[1] - geometry.center[0] + drift > kMaxAlignmentError;
-  if (map.is_mask && (graph.has_input_resolution(map) || is_decoded)) {
-    if (geometry.is_global || geometry.coverage.measure_distance(whole_input) <= kMaxAlignmentError ||
-        receptive_fields.measure_distance(whole_input) <= kMaxAlignmentError) {
-      return geometry.has_conflicting_coverage ? std::nullopt : std::optional(whole_input);
-    }
-    return geometry.has_conflicting_coverage ? std::nullopt : std::optional(geometry.coverage);
+  const bool is_decoded = !geometry.is_global && geometry.coarsest_step[1] > geometry.step[1] &&
+                          geometry.center[1] - geometry.center[0] + drift > kMaxAlignmentError;
+  if (is_decoded || (map.is_mask && graph.has_input_resolution(map))) {
+    const bool covers_input = geometry.is_global || geometry.coverage.measure_distance(whole_input) <= kMaxAlignmentError ||
+                              receptive_fields.measure_distance(whole_input) <= kMaxAlignmentError;
+    return covers_input ? whole_input : geometry.coverage;
   }
   // A Resize with align_corners moves its last cell by less than one of its input's.
   if (geometry.is_global || drift > geometry.coarsest_step[1] ||

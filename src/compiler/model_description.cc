@@ -207,9 +207,12 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
     sizes.add_map(graph.nodes[map.node].shape, map.is_mask);
   }
   TWINFER_RETURN_IF_ERROR(model::validate_output_sizes(sizes));
-  // Without scores, the labels name the channels of the masks.
-  const std::vector<std::string> mask_labels =
-      class_count == 0 ? std::exchange(manifest.labels, {}) : std::vector<std::string>();
+  // After the scores, the labels may name the channels of the masks.
+  std::vector<std::string> mask_labels;
+  if (class_count == 0 || manifest.labels.size() == class_count + sizes.mask_count) {
+    mask_labels.assign(manifest.labels.begin() + static_cast<ptrdiff_t>(class_count), manifest.labels.end());
+    manifest.labels.resize(class_count);
+  }
   for (size_t index = 0; options.labels.empty() && index < class_count; ++index) {
     manifest.labels.push_back(fmt::format("class_{}", index));
   }

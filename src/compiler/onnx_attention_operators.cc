@@ -205,12 +205,60 @@ Result<Value> scale_logits(const OnnxNode& node, Graph& graph, TensorValue logit
   return Value(std::move(logits));
 }
 
+// Exchanges the dimension `index` with the next one.
+Result<TensorValue> swap_dimensions(const TensorValue& tensor, size_t index) {
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_parts(tensor));
+  std::swap(groups[index], groups[index + 1]);
+  return create_view(tensor.node, groups);
+}
+
+// An input of the operator Attention as [batch, heads, tokens, head size], or with the last two exchanged.
+Result<Value> read_heads(const OnnxNode& node, size_t index, std::string_view head_count_name, bool is_transposed) {
+  TWINFER_ASSIGN_OR_RETURN(TensorValue tensor, node.get_tensor(index));
+  if (const int64_t head_count = node.get_integer(head_count_name, 0);
+      tensor.dimensions.size() == 3 && head_count > 0 && tensor.dimensions[2] % head_count == 0) {
+    tensor.dimensions.push_back(std::exchange(tensor.dimensions[2], head_count) / head_count);
+    TWINFER_ASSIGN_OR_RETURN(tensor, swap_dimensions(tensor, 1));
+  }
+  if (tensor.dimensions.size() != 4) {
+    return make_model_error("input {} is [{}], but needs 4 dimensions, or 3 and {}", index,
+                            fmt::join(tensor.dimensions, ", "), head_count_name);
+  }
+  if (is_transposed) {
+    TWINFER_ASSIGN_OR_RETURN(tensor, swap_dimensions(tensor, 2));
+  }
+  return Value(std::move(tensor));
+}
+
+// Lists the positions of `input` from `first_token` on, among `total_count` tokens that are otherwise 0.
+Result<TensorValue> pad_tokens(const OnnxNode& node, Graph& graph, const TensorValue& input, size_t axis,
+                               int64_t first_token, int64_t total_count) {
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
+  const ring::Shape shape = graph.nodes[input.node].shape;
+  const int64_t count = input.dimensions[axis];
+  if ((count == 1 && shape.channel_count == 1) || !holds_positions(groups[axis], shape) ||
+      total_count > model::kMaxSideLength) {
+    return make_model_error(
+        "a constant can join a computed tensor only as further tokens: axis {} must hold all its positions, at most {}",
+        axis, model::kMaxSideLength);
+  }
+  const NodeIndex flattened = graph.add_node({.name = node.name + "/flatten",
+                                              .kind = NodeKind::kFlattening,
+                                              .inputs = {input.node},
+                                              .shape = {static_cast<uint32_t>(count), 1, shape.channel_count},
+                                              .is_column_major = count > 1 && groups[axis][0].kind == AxisKind::kColumn});
+  Dimensions indices(total_count, AxisMap::kZeroIndex);
+  std::ranges::copy(create_sequence(0, count), indices.begin() + first_token);
+  groups[axis] = {{AxisKind::kRow, total_count}};
+  return create_view(graph.add_resampling(node.name + "/pad", flattened, create_selection_map(indices, 0, 1), {}), groups);
+}
+
 }  // namespace
 
 bool is_attention_step(const OnnxNode& node) {
   const std::string& type = node.proto.op_type();
   return (type == "MatMul" && node.has_input(0) && node.has_input(1) && !node.is_constant(1)) ||
-         (type != "Shape" && std::ranges::any_of(node.inputs, find_attention));
+         (type != "Shape" && type != "Size" && std::ranges::any_of(node.inputs, find_attention));
 }
 
 Result<Value> import_attention_step(const OnnxNode& node, Graph& graph) {
@@ -229,20 +277,15 @@ Result<Value> import_attention_step(const OnnxNode& node, Graph& graph) {
   if (type == "Identity" || (type == "Cast" && node.get_integer("to", 0) == onnx::TensorProto::FLOAT)) {
     return Value(std::move(weights));
   }
-  if (type == "Reshape") {
-    // The operator's own importer changes only the dimensions.
-    TWINFER_ASSIGN_OR_RETURN(Value reshaped, list_shape_importers().at(type)(node, graph));
-    const Dimensions& dimensions = std::get<TensorValue>(reshaped).dimensions;
-    if (dimensions.empty() || dimensions.back() != weights.dimensions.back()) {
-      return make_attention_error();
-    }
-    return reshaped;
+  if (type == "Reshape" || type == "Squeeze" || type == "Unsqueeze") {
+    return list_shape_importers().at(type)(node, graph);  // It changes only the dimensions.
   }
   if (weights.attention->is_normalized) {
     return type == "MatMul" ? multiply_weights_and_values(node, graph, weights) : make_attention_error();
   }
   if (const int64_t axis = node.get_integer("axis", node.opset < 13 ? 1 : -1);
-      type == "Softmax" && (axis == -1 || axis == rank - 1)) {
+      type == "Softmax" && rank > 0 && (axis == -1 || axis == rank - 1) &&
+      weights.dimensions.back() == get_logit_dimensions(*weights.attention).back()) {
     weights.attention->is_normalized = true;
     return Value(std::move(weights));
   }
@@ -256,39 +299,71 @@ Result<Value> import_attention_step(const OnnxNode& node, Graph& graph) {
   return scale_logits(node, graph, std::move(weights), type == "Mul" ? factor : 1 / factor);
 }
 
-Result<Value> add_constant_tokens(const OnnxNode& node, Graph& graph, size_t axis) {
-  const bool is_constant_first = node.is_constant(0);
-  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* tokens, node.get_constant(is_constant_first ? 0 : 1));
-  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(is_constant_first ? 1 : 0));
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
-  const ring::Shape shape = graph.nodes[input.node].shape;
-  const int64_t count = input.dimensions[axis];
-  const int64_t token_count = tokens->dimensions[axis];
-  if (groups[axis].empty() || !holds_positions(groups[axis], shape) || count + token_count > model::kMaxSideLength) {
-    return make_model_error(
-        "a constant can join a computed tensor only as further tokens: axis {} must hold all its positions, at most {}",
-        axis, model::kMaxSideLength);
+Result<Value> import_attention(const OnnxNode& node, Graph& graph) {
+  if (node.get_integer("is_causal", 0) != 0 || node.get_float("softcap", 0) != 0 ||
+      std::ranges::any_of(std::span(node.inputs).subspan(std::min<size_t>(node.inputs.size(), 4)), std::identity())) {
+    return make_model_error("is_causal, softcap and the inputs after attn_mask are not supported");
   }
-  const NodeIndex flattened = graph.add_node({.name = node.name + "/flatten",
-                                              .kind = NodeKind::kFlattening,
-                                              .inputs = {input.node},
-                                              .shape = {static_cast<uint32_t>(count), 1, shape.channel_count},
-                                              .is_column_major = groups[axis][0].kind == AxisKind::kColumn});
-  Dimensions indices = create_sequence(0, count);
-  indices.insert(is_constant_first ? indices.begin() : indices.end(), token_count, AxisMap::kZeroIndex);
-  const NodeIndex padded = graph.add_resampling(node.name + "/pad", flattened, create_selection_map(indices, 0, 1), {});
-  groups[axis] = {{AxisKind::kRow, count + token_count}};
-  const TensorValue result = create_view(padded, groups);
-  TWINFER_RETURN_IF_ERROR(node.check_result_size(result.dimensions));
-  ConstantValue padded_tokens{result.dimensions, std::vector<double>(*count_elements(result.dimensions))};
-  const int64_t stride = compute_strides(result.dimensions)[axis];
-  for (int64_t index = 0; index < std::ssize(tokens->elements); ++index) {
-    const int64_t skipped_block_count = index / (token_count * stride) + (is_constant_first ? 0 : 1);
-    padded_tokens.elements[index + skipped_block_count * count * stride] = tokens->elements[index];
+  TWINFER_ASSIGN_OR_RETURN(const Value queries, read_heads(node, 0, "q_num_heads", false));
+  TWINFER_ASSIGN_OR_RETURN(const Value keys, read_heads(node, 1, "kv_num_heads", true));
+  TWINFER_ASSIGN_OR_RETURN(const Value values, read_heads(node, 2, "kv_num_heads", false));
+  OnnxNode product = node;
+  product.inputs = {&queries, &keys};
+  TWINFER_ASSIGN_OR_RETURN(Value logits, multiply_queries_and_keys(product, graph));
+  const auto head_size = static_cast<double>(std::get<TensorValue>(keys).dimensions[2]);
+  TWINFER_ASSIGN_OR_RETURN(logits, scale_logits(node, graph, std::get<TensorValue>(logits),
+                                                node.get_float("scale", 1 / std::sqrt(head_size))));
+  if (node.has_input(3)) {
+    TWINFER_ASSIGN_OR_RETURN(const ConstantValue* mask, node.get_constant(3));
+    if (!is_floating_point(mask->element_type) || mask->dimensions.empty() ||
+        mask->dimensions.back() != std::get<TensorValue>(logits).dimensions.back()) {
+      return make_model_error("attn_mask must be a floating-point bias with one column per key; mask with -100");
+    }
+    TWINFER_ASSIGN_OR_RETURN(logits, add_logit_bias(node, std::get<TensorValue>(logits), *mask));
   }
-  TWINFER_ASSIGN_OR_RETURN(Matrix offsets, broadcast_to_tensor(padded_tokens, result, graph.nodes[padded].shape));
-  return Value(result.replace_node(
-      graph.add_affine_map(node.name, padded, Matrix::Ones(1, shape.channel_count), std::move(offsets))));
+  product.inputs = {&logits, &values};
+  TWINFER_ASSIGN_OR_RETURN(Value heads, multiply_weights_and_values(product, graph, std::get<TensorValue>(logits)));
+  Dimensions dimensions = *node.get_dimensions(0);
+  if (dimensions.size() == 4) {
+    return heads;
+  }
+  TWINFER_ASSIGN_OR_RETURN(TensorValue result, swap_dimensions(std::get<TensorValue>(heads), 1));
+  result.dimensions = std::move(dimensions);
+  return Value(std::move(result));
+}
+
+Result<Value> add_constant_tokens(const OnnxNode& node, Graph& graph, size_t axis, int64_t total_count) {
+  std::optional<TensorValue> result;
+  std::vector<int64_t> first_tokens;
+  for (int64_t first_token = 0; first_tokens.size() < node.inputs.size();) {
+    const size_t index = first_tokens.size();
+    first_tokens.push_back(std::exchange(first_token, first_token + (*node.get_dimensions(index))[axis]));
+    if (node.is_constant(index)) {
+      continue;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(index));
+    TWINFER_ASSIGN_OR_RETURN(const TensorValue padded,
+                             pad_tokens(node, graph, input, axis, first_tokens[index], total_count));
+    if (result && result->order != padded.order) {
+      return make_model_error("the computed inputs have different layouts");
+    }
+    result = result ? padded.replace_node(graph.add_sum(node.name, result->node, padded.node)) : padded;
+  }
+  TWINFER_RETURN_IF_ERROR(node.check_result_size(result->dimensions));
+  ConstantValue constants{result->dimensions, std::vector<double>(*count_elements(result->dimensions))};
+  const int64_t stride = compute_strides(result->dimensions)[axis];
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    const auto* tokens = std::get_if<ConstantValue>(node.inputs[index]);
+    for (int64_t element = 0; tokens != nullptr && element < std::ssize(tokens->elements); ++element) {
+      const int64_t block_size = tokens->dimensions[axis] * stride;
+      constants.elements[(element / block_size * total_count + first_tokens[index]) * stride + element % block_size] =
+          tokens->elements[element];
+    }
+  }
+  const ring::Shape shape = graph.nodes[result->node].shape;
+  TWINFER_ASSIGN_OR_RETURN(Matrix offsets, broadcast_to_tensor(constants, *result, shape));
+  return Value(result->replace_node(
+      graph.add_affine_map(node.name, result->node, Matrix::Ones(1, shape.channel_count), std::move(offsets))));
 }
 
 }  // namespace twinfer::compiler

@@ -50,7 +50,7 @@ void TensorClassifier::add_node(const onnx::NodeProto& proto) {
   const Tensor* first_input = nullptr;
   bool is_on_shares = !is_client_operator(proto);
   // These use only the shape or the element type of an input.
-  const int used_count = type == "Shape" ? 0 : type == "CastLike" ? 1 : proto.input_size();
+  const int used_count = type == "Shape" || type == "Size" ? 0 : type == "CastLike" ? 1 : proto.input_size();
   for (int index = 0; index < std::min(used_count, proto.input_size()); ++index) {
     if (const auto input = tensors_.find(proto.input(index)); input != tensors_.end()) {
       const std::set<std::string>& logit_names = input->second.logit_names;
@@ -87,7 +87,7 @@ void ConstantTracer::add_result(const OnnxNode& node, const std::string& name, c
   const auto* tensor = std::get_if<TensorValue>(&value);
   const std::string& type = node.proto.op_type();
   // These use only the shape or the element type of an input.
-  const int used_count = type == "Shape" ? 0 : type == "CastLike" ? 1 : node.proto.input_size();
+  const int used_count = type == "Shape" || type == "Size" ? 0 : type == "CastLike" ? 1 : node.proto.input_size();
   for (int index = 0; index < used_count; ++index) {
     if (!node.is_constant(index)) {
       continue;

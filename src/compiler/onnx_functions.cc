@@ -96,14 +96,18 @@ std::vector<double> list_switch_levels(const OnnxNode& node) {
   return {0};
 }
 
+bool is_comparison(ScalarOperation operation) {
+  return operation >= ScalarOperation::kLess && operation <= ScalarOperation::kGreaterOrEqual;
+}
+
 // The switches of `operation` itself, which has these `operands`.
 std::vector<ScalarFunction> list_operation_switches(ScalarOperation operation,
                                                     const std::vector<ScalarFunction>& operands) {
   using enum ScalarOperation;
-  if (operation == kMaximum || operation == kMinimum) {
+  if (operation == kMaximum || operation == kMinimum || is_comparison(operation)) {
     return {[operands](double value) { return operands[0](value) - operands[1](value); }};
   }
-  return operation == kAdd || operation == kSubtract || operation == kNegate ? std::vector<ScalarFunction>() : operands;
+  return operation == kAdd || operation == kSubtract || operation == kNegate || operation == kSelect ? std::vector<ScalarFunction>() : operands;
 }
 
 ScalarFunction compose_functions(ScalarFunction outer, ScalarFunction inner) {
@@ -155,17 +159,24 @@ bool FunctionTracker::add_node(const OnnxNode& node) {
     is_linear = has_shared_limit ? std::nullopt : std::optional(!get_table_functions().contains(node.proto.op_type()));
   } else if (operation != get_scalar_operations().end()) {
     operand_count = static_cast<int>(model::get_operand_count(operation->second));
-    is_linear = names.size() == operand_count
-                    ? is_piecewise_linear(operation->second, node.is_constant(0), node.is_constant(1))
-                    : std::nullopt;
+    // The pieces of a Where may meet, as in PyTorch's Softplus. add_scalar_function() refuses a jump.
+    const bool is_piecewise = is_comparison(operation->second) || operation->second == ScalarOperation::kSelect;
+    is_linear = names.size() != operand_count ? std::nullopt
+                : is_piecewise ? std::optional(false)
+                    : is_piecewise_linear(operation->second, node.is_constant(0), node.is_constant(1));
   }
   if (!is_linear || names.size() < operand_count) {
     return false;
   }
-  std::vector<std::string> arguments = list_arguments(names[node.is_constant(0) ? operand_count - 1 : 0]);
-  if (operand_count == 2 && !node.is_constant(0) && !node.is_constant(1)) {
-    const std::vector<std::string> others = list_arguments(names[1]);
-    arguments.erase(arguments.begin(), std::ranges::find_first_of(arguments, others));
+  std::vector<std::string> arguments;
+  for (int index = 0, shared_count = 0; index < operand_count; ++index) {
+    if (!node.is_constant(index)) {
+      const std::vector<std::string> others = list_arguments(names[index]);
+      if (shared_count++ == 0) {
+        arguments = others;
+      }
+      std::erase_if(arguments, [&](const std::string& name) { return std::ranges::count(others, name) == 0; });
+    }
   }
   if (arguments.empty()) {
     return false;
@@ -194,7 +205,8 @@ bool FunctionTracker::add_node(const OnnxNode& node) {
   } else {
     std::ranges::copy(list_operation_switches(operation->second, operands), std::back_inserter(result.switches));
     result.function = [outer = operation->second, operands](double value) {
-      return model::apply_operation(outer, operands[0](value), operands.size() > 1 ? operands[1](value) : 0, 0);
+      const auto get_operand = [&](size_t index) { return index < operands.size() ? operands[index](value) : 0; };
+      return model::apply_operation(outer, get_operand(0), get_operand(1), get_operand(2));
     };
   }
   return expressions_.emplace(node.proto.output(0), std::move(result)).first->second.is_deferred;

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "compiler/function_decomposition.h"
+#include "compiler/inverse_deviation_pattern.h"
 #include "compiler/onnx_dataflow.h"
 #include "compiler/onnx_functions.h"
 #include "compiler/onnx_inlining.h"
@@ -54,9 +55,8 @@ Error make_unsupported_operator_error(const std::string& type) {
   if (type.starts_with("QLinear") || type.ends_with("Integer") || type == "DynamicQuantizeLinear" || type == "QGemm") {
     return make_model_error("integer operators are not supported; compile the model from before its quantization");
   }
-  if (type == "NonZero" || type == "ScatterND") {
-    return make_model_error(
-        "a mask is supported only as in result[mask] = f(scores[mask]), with an element-wise f; use torch.where");
+  if (type == "NonZero") {
+    return make_masked_assignment_error();
   }
   if (type == "ArgMax" || type == "TopK") {
     return make_model_error("the client would receive the logits that this operator withholds; output the scores");
@@ -91,8 +91,10 @@ void exchange_axes(Axes& axes) {
 
 class Importer {
  public:
-  Importer(const onnx::GraphProto& proto, int64_t opset, std::filesystem::path model_directory, InputSize input_size)
-      : opset_(opset), model_directory_(std::move(model_directory)), input_size_(input_size), classifier_(proto) {
+  Importer(const onnx::GraphProto& proto, int64_t opset, std::filesystem::path model_directory, InputSize input_size, ChannelAxis channels)
+      : opset_(opset), model_directory_(std::move(model_directory)), input_size_(input_size), channels_(channels), classifier_(proto) {
+    importers_.emplace("Attention", import_attention);
+    importers_.merge(list_constant_importers());
     importers_.merge(list_normalization_importers());
     importers_.merge(list_resampling_importers());
     importers_.merge(list_quantization_importers());
@@ -107,7 +109,7 @@ class Importer {
     }
     for (const auto& input : proto.input()) {
       if (!initializers_.contains(input.name())) {
-        TWINFER_ASSIGN_OR_RETURN(values_[input.name()], import_input(input, input_size_, graph_));
+        TWINFER_ASSIGN_OR_RETURN(values_[input.name()], import_input(input, input_size_, channels_, graph_));
       }
     }
     TWINFER_RETURN_IF_ERROR(import_nodes(proto));
@@ -125,6 +127,8 @@ class Importer {
     classify_outputs(graph_);
     return std::move(graph_);
   }
+
+  size_t get_value_count() const { return values_.size(); }
 
  private:
   Status import_nodes(const onnx::GraphProto& proto) {
@@ -272,8 +276,10 @@ class Importer {
     const FunctionTracker::Expression& expression = *function_tracker_.find_deferred(proto.output(0));
     const auto& argument = std::get<TensorValue>(values_.at(expression.argument));
     const size_t first_new_node = graph_.nodes.size();
-    const std::optional<NodeIndex> result =
-        add_scalar_function(graph_, name, argument.node, expression.function, expression.switches);
+    std::optional<NodeIndex> result = add_inverse_deviation(graph_, name, argument.node, expression.function);
+    if (!result) {
+      result = add_scalar_function(graph_, name, argument.node, expression.function, expression.switches);
+    }
     if (!result) {
       return apply_importer(proto, name);
     }
@@ -311,6 +317,9 @@ class Importer {
     }
     if (is_attention_step(node)) {
       return import_outputs(node, import_attention_step);
+    }
+    if (node.is_constant(0) && is_constant_reduction(type)) {
+      return import_outputs(node, import_constant_reduction);
     }
     const bool is_on_shares = !is_scalar || (needs_shares(node) && importers_.contains(type));
     return import_outputs(node, is_on_shares ? importers_.at(type) : import_scalar_operator);
@@ -439,6 +448,7 @@ class Importer {
   int64_t opset_;
   std::filesystem::path model_directory_;
   InputSize input_size_;
+  ChannelAxis channels_;
   OperatorImporters importers_ = list_elementwise_importers();
   Graph graph_;
   bool is_transposed_ = false;  // Whether `graph_` takes the transpose of the ONNX input.
@@ -486,7 +496,19 @@ Result<Graph> import_onnx_file(const std::filesystem::path& path, InputSize inpu
   TWINFER_RETURN_IF_ERROR(validate_sizes(proto.graph()));
   replace_normalization_patterns(*proto.mutable_graph());
   replace_masked_assignments(*proto.mutable_graph());
-  return Importer(proto.graph(), version, path.parent_path(), input_size).import_graph(proto.graph());
+  // The layers decide a dynamic channel count. If none fits, the import that gets furthest has the real error.
+  std::optional<std::pair<size_t, Error>> failure;
+  for (const ChannelAxis channels : list_channel_axes(proto.graph())) {
+    Importer importer(proto.graph(), version, path.parent_path(), input_size, channels);
+    Result<Graph> graph = importer.import_graph(proto.graph());
+    if (graph.is_ok()) {
+      return graph;
+    }
+    if (!failure || importer.get_value_count() > failure->first) {
+      failure = {importer.get_value_count(), graph.get_error()};
+    }
+  }
+  return failure->second;
 }
 
 }  // namespace twinfer::compiler

@@ -15,7 +15,25 @@ bool is_valid_side(int64_t size) { return size >= 1 && size <= imaging::kMaxTens
 
 }  // namespace
 
-Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize input_size, Graph& graph) {
+std::vector<ChannelAxis> list_channel_axes(const onnx::GraphProto& graph) {
+  std::vector<ChannelAxis> axes;
+  for (const auto& input : graph.input()) {
+    const auto& dimensions = input.type().tensor_type().shape().dim();
+    if (!axes.empty() || dimensions.size() != 4 || is_channel_count(dimensions[1].dim_value()) ||
+        is_channel_count(dimensions[3].dim_value()) ||
+        std::ranges::count(graph.initializer(), input.name(), &onnx::TensorProto::name) > 0) {
+      continue;
+    }
+    for (const int axis : {1, 3}) {
+      if (dimensions[axis].dim_value() <= 0) {
+        axes.insert(axes.end(), {{axis, 3}, {axis, 1}});
+      }
+    }
+  }
+  return axes.empty() ? std::vector<ChannelAxis>(1) : axes;
+}
+
+Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize input_size, ChannelAxis channels, Graph& graph) {
   if (!graph.nodes.empty()) {
     return make_model_error("the graph has a second input '{}', but must have only the image", input.name());
   }
@@ -29,6 +47,9 @@ Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize in
     dimensions.push_back(dimension.dim_value());
   }
   const std::string declared_dimensions = fmt::to_string(fmt::join(dimensions, ", "));
+  if (channels.size > 0 && dimensions.size() == 4) {
+    dimensions[channels.axis] = channels.size;
+  }
   const bool omits_channels = dimensions.size() == 3 && dimensions[0] <= 1 && !is_channel_count(dimensions[2]);
   if (omits_channels) {
     dimensions.insert(dimensions.begin() + 1, 1);
@@ -48,7 +69,7 @@ Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize in
       !std::all_of(dimensions.begin() + 1, dimensions.end(), is_valid_side)) {
     return make_model_error(
         "input '{}' is [{}] (0: dynamic), but must be [batch, channels, height, width], [batch, height, width, "
-        "channels] or [batch, height, width], with fixed sizes of at most {}. Only the batch may be dynamic, unless "
+        "channels] or [batch, height, width], with fixed sizes of at most {}. Only the batch and the channels may be dynamic, unless "
         "--input-size gives the height and width",
         input.name(), declared_dimensions, imaging::kMaxTensorSideLength);
   }

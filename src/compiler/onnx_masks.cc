@@ -23,6 +23,9 @@ class MaskRewriter {
     producers_[node.output(0)] = &node;
     if (node.op_type() == "IsNaN") {
       add_operator(node, "Not", {add_operator(node, "Equal", {node.input(0), node.input(0)})}, node.output(0));
+    } else if (is_guard_of_softmax(node)) {
+      add_operator(node, "Identity", {node.input(2)}, node.output(0));
+      has_replacement_ = true;
     } else if (node.op_type() != "ScatterND" || !replace_assignment(node)) {
       nodes_.push_back(node);
       add_selection(node);
@@ -61,6 +64,13 @@ class MaskRewriter {
   const std::string& skip_producer(const std::string& name, std::string_view type) const {
     const onnx::NodeProto* producer = find_producer(name, type);
     return producer != nullptr ? producer->input(0) : name;
+  }
+
+  // Matches Where(IsNaN(p), constant, p), with which PyTorch follows an attention's Softmax p. That has no NaN, since its
+  // logits are finite.
+  bool is_guard_of_softmax(const onnx::NodeProto& node) const {
+    return node.op_type() == "Where" && node.input_size() == 3 && find_producer(node.input(2), "Softmax") != nullptr &&
+           find_producer(node.input(0), "IsNaN") != nullptr && skip_producer(node.input(0), "IsNaN") == node.input(2);
   }
 
   // Matches Transpose(NonZero(mask)). An Expand that enlarges the mask makes reshape_to_mask() fail.

@@ -15,6 +15,7 @@ using OperatorImporters = std::map<std::string, OperatorImporter>;
 
 inline bool is_default_domain(const std::string& domain) { return domain.empty() || domain == "ai.onnx"; }
 
+OperatorImporters list_constant_importers();
 OperatorImporters list_elementwise_importers();
 OperatorImporters list_normalization_importers();
 OperatorImporters list_quantization_importers();
@@ -22,6 +23,11 @@ OperatorImporters list_resampling_importers();
 OperatorImporters list_selection_importers();
 OperatorImporters list_shape_importers();
 OperatorImporters list_window_importers();
+
+// A sum, product, mean or maximum of a constant.
+bool is_constant_reduction(const std::string& type);
+Result<Value> import_constant_reduction(const OnnxNode& node, Graph& graph);
+Error make_masked_assignment_error();
 
 // Output i along `axis`, which holds the rows or the columns, is the input at `offset + i * stride`. A fractional
 // offset interpolates linearly.
@@ -42,8 +48,11 @@ Result<NodeIndex> broadcast_node(const OnnxNode& node, Graph& graph, NodeIndex i
 // Whether the node is a MatMul with a computed second input, or reads the result of one that is not yet an attention.
 bool is_attention_step(const OnnxNode& node);
 Result<Value> import_attention_step(const OnnxNode& node, Graph& graph);
-// A Concat of a computed tensor and a constant, such as a class token, along `axis`, which holds the positions.
-Result<Value> add_constant_tokens(const OnnxNode& node, Graph& graph, size_t axis);
+// The operator Attention of opset 23.
+Result<Value> import_attention(const OnnxNode& node, Graph& graph);
+// A Concat of computed tensors and constants, such as class tokens, along `axis`, which holds the positions. The result
+// has `total_count` tokens.
+Result<Value> add_constant_tokens(const OnnxNode& node, Graph& graph, size_t axis, int64_t total_count);
 
 // The softmax of the channels, or its logarithm, on shares.
 Result<NodeIndex> add_softmax(const OnnxNode& node, Graph& graph, NodeIndex input, bool is_logarithm);

@@ -98,6 +98,57 @@ Result<int64_t> round_coordinate(const std::string& mode, double coordinate) {
   return static_cast<int64_t>(rounds_down ? std::floor(coordinate + distance) : std::ceil(coordinate - distance));
 }
 
+Result<double> compute_resized_side(const OnnxNode& node, int64_t size, double factor) {
+  const double output_size = has_resize_sizes(node) ? std::rint(static_cast<double>(size) / factor)
+                                                    : std::floor(static_cast<float>(1 / factor) * static_cast<float>(size));
+  if (!(output_size >= 1 && output_size <= model::kMaxSideLength)) {
+    return make_model_error("the output would have a side of {:g}, expected 1 to {}", output_size,
+                            model::kMaxSideLength);
+  }
+  return output_size;
+}
+
+// Keys' cubic convolution kernel with the parameter `coefficient`.
+double compute_cubic_weight(double distance, double coefficient) {
+  return distance <= 1 ? ((coefficient + 2) * distance - coefficient - 3) * distance * distance + 1
+                       : coefficient * (((distance - 5) * distance + 8) * distance - 4);
+}
+
+// Along one axis, as for position embeddings that were trained at another input size.
+Result<ConstantValue> resize_constant(const OnnxNode& node, const ConstantValue& input, size_t axis, double factor) {
+  const std::string mode = node.get_string("mode", "nearest");
+  const int64_t size = input.dimensions[axis];
+  TWINFER_ASSIGN_OR_RETURN(const double output_size, compute_resized_side(node, size, factor));
+  if ((mode != "linear" && mode != "cubic") || node.opset < 11 || node.get_integer("antialias", 0) != 0 ||
+      node.get_integer("exclude_outside", 0) != 0 || node.get_string("keep_aspect_ratio_policy", "stretch") != "stretch" ||
+      !is_floating_point(input.element_type) || input.elements.empty() || output_size == static_cast<double>(size)) {
+    return make_model_error(
+        "it resizes a constant, such as position embeddings, but not plainly with mode 'linear' or 'cubic'; "
+        "interpolate them before the export");
+  }
+  ConstantValue result{input.dimensions, {}, input.element_type};
+  const int64_t count = result.dimensions[axis] = static_cast<int64_t>(output_size);
+  TWINFER_RETURN_IF_ERROR(node.check_result_size(result.dimensions));
+  result.elements.resize(*count_elements(result.dimensions));
+  const int64_t stride = compute_strides(input.dimensions)[axis];
+  const int64_t outer_count = std::ssize(input.elements) / (size * stride);
+  const std::string coordinates = node.get_string("coordinate_transformation_mode", "half_pixel");
+  for (int64_t index = 0; index < count; ++index) {
+    TWINFER_ASSIGN_OR_RETURN(const double position, compute_coordinate<double>(coordinates, static_cast<double>(index), 1 / factor, static_cast<double>(size), output_size));
+    for (const int64_t tap : create_sequence(static_cast<int64_t>(std::floor(position)) - 1, 4)) {
+      const double distance = std::abs(position - static_cast<double>(tap));
+      const double weight = mode == "linear" ? std::max(1 - distance, 0.0)
+                                             : compute_cubic_weight(distance, node.get_float("cubic_coeff_a", -0.75));
+      const int64_t source = std::clamp<int64_t>(tap, 0, size - 1);
+      for (int64_t outer = 0; outer < outer_count; ++outer) {
+        Eigen::ArrayXd::Map(&result.elements[(outer * count + index) * stride], stride) +=
+            weight * Eigen::ArrayXd::Map(&input.elements[(outer * size + source) * stride], stride);
+      }
+    }
+  }
+  return result;
+}
+
 // Along an axis with `size` elements, which the Resize shrinks by `factor`.
 Result<AxisMap> read_resize_map(const OnnxNode& node, int64_t size, double factor) {
   // Far below the distance of two coordinates, and above the error of a double.
@@ -113,12 +164,7 @@ Result<AxisMap> read_resize_map(const OnnxNode& node, int64_t size, double facto
   }
   const auto input_size = static_cast<double>(size);
   const auto scale = static_cast<float>(1 / factor);
-  const double output_size =
-      has_resize_sizes(node) ? std::rint(input_size / factor) : std::floor(scale * static_cast<float>(size));
-  if (!(output_size >= 1 && output_size <= model::kMaxSideLength)) {
-    return make_model_error("the output would have a side of {:g}, expected 1 to {}", output_size,
-                            model::kMaxSideLength);
-  }
+  TWINFER_ASSIGN_OR_RETURN(const double output_size, compute_resized_side(node, size, factor));
   const std::string coordinates =
       is_legacy ? "asymmetric" : node.get_string("coordinate_transformation_mode", "half_pixel");
   const std::string rounding = is_legacy ? "floor" : node.get_string("nearest_mode", "round_prefer_floor");
@@ -158,10 +204,13 @@ Result<Value> import_resize(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, node.get_dimensions(0));
   TWINFER_ASSIGN_OR_RETURN(const auto factors, read_resize_factors(node, dimensions));
   if (node.is_constant(0)) {
-    if (std::ranges::all_of(factors, [&](double factor) { return factor == 1 && find_resize_offset(node, factor); })) {
-      return *node.inputs[0];
+    ConstantValue result = **node.get_constant(0);
+    for (size_t axis = 0; axis < factors.size(); ++axis) {
+      if (factors[axis] != 1 || !find_resize_offset(node, 1)) {
+        TWINFER_ASSIGN_OR_RETURN(result, resize_constant(node, result, axis, factors[axis]));
+      }
     }
-    return make_model_error("it resizes a constant, such as position embeddings; interpolate them before the export");
+    return Value(std::move(result));
   }
   TensorValue tensor = *node.get_view(0);
   const bool is_image =

@@ -83,6 +83,46 @@ Result<TensorValue> select_channel_part(const OnnxNode& node, Graph& graph, cons
   return result.replace_view(create_view(result.node, groups));
 }
 
+// A nearest upsampling by `factor`.
+AxisMap create_repetition_map(int64_t size, int64_t factor) {
+  Dimensions indices = create_sequence(0, size * factor);
+  std::ranges::transform(indices, indices.begin(), [&](int64_t index) { return index / factor; });
+  const double step = 1 / static_cast<double>(factor);
+  AxisMap map = create_selection_map(indices, (step - 1) / 2, step);
+  map.is_resize = true;
+  return map;
+}
+
+// The lowest digit of the rows or the columns, if it directly precedes the dimension `axis` of size 1. Repeating that
+// dimension then upsamples them. In a tensor with one channel and at most four dimensions, it holds that channel.
+std::optional<Axis> find_repeated_axis(const std::vector<Axes>& groups, size_t axis, const ring::Shape& shape) {
+  if (axis == 0 || !groups[axis].empty() || groups[axis - 1].empty() || (shape.channel_count == 1 && groups.size() <= 4)) {
+    return std::nullopt;
+  }
+  const Axis& previous = groups[axis - 1].back();
+  return previous.is_position() && previous.stride == 1 ? std::optional(previous) : std::nullopt;
+}
+
+Result<TensorValue> repeat_positions(const OnnxNode& node, Graph& graph, const TensorValue& tensor,
+                                     std::vector<Axes> groups, size_t axis, AxisKind kind, int64_t factor) {
+  const bool is_row = kind == AxisKind::kRow;
+  const ring::Shape& shape = graph.nodes[tensor.node].shape;
+  const int64_t size = is_row ? shape.height : shape.width;
+  if (size * factor > model::kMaxSideLength) {
+    return make_model_error("the output would have a side of {}, expected 1 to {}", size * factor, model::kMaxSideLength);
+  }
+  const AxisKind part_kind = is_row ? AxisKind::kRowPart : AxisKind::kColumnPart;
+  for (Axes& group : groups) {
+    for (Axis& other : group) {
+      other = other.get_whole_kind() == kind ? Axis{part_kind, other.size, other.stride * factor} : other;
+    }
+  }
+  groups[axis] = {{part_kind, factor}};
+  const AxisMap map = create_repetition_map(size, factor);
+  return tensor.replace_view(create_view(
+      graph.add_resampling(node.name, tensor.node, is_row ? map : AxisMap(), is_row ? AxisMap() : map), groups));
+}
+
 Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const TensorValue& tensor, size_t axis,
                                        const Dimensions& indices) {
   if (indices == create_sequence(0, tensor.dimensions[axis])) {
@@ -95,6 +135,9 @@ Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const
   if (groups[axis].size() == 1 && groups[axis][0].kind == AxisKind::kChannelPart) {
     return select_channel_part(node, graph, tensor, std::move(groups), axis, indices);
   }
+  if (const std::optional<Axis> repeated = find_repeated_axis(groups, axis, graph.nodes[tensor.node].shape)) {
+    return repeat_positions(node, graph, tensor, std::move(groups), axis, repeated->get_whole_kind(), std::ssize(indices));
+  }
   if (holds_channels(groups[axis], graph.nodes[tensor.node].shape)) {
     TWINFER_ASSIGN_OR_RETURN(const TensorValue result, select_channels(node, graph, tensor, indices));
     groups[axis] = {{AxisKind::kChannel, std::ssize(indices)}};
@@ -104,6 +147,12 @@ Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const
   const auto offset = static_cast<double>(indices[0]);
   if (stride > 0 && indices == create_sequence(indices[0], std::ssize(indices), stride)) {
     return sample_axis(node, graph, tensor, axis, offset, stride, std::ssize(indices));
+  }
+  if (const int64_t size = tensor.dimensions[axis]; size > 1) {
+    if (AxisMap map = create_repetition_map(size, std::max<int64_t>(std::ssize(indices) / size, 1));
+        std::ranges::equal(map.samples, indices, {}, &AxisMap::Sample::nearer_index)) {
+      return resample_axes(node, graph, tensor, {{axis, std::move(map)}});
+    }
   }
   const double step = static_cast<double>(indices.back() - indices[0]) / static_cast<double>(indices.size() - 1);
   return resample_axes(node, graph, tensor, {{axis, create_selection_map(indices, offset, step)}});

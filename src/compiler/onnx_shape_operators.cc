@@ -206,8 +206,9 @@ Result<Value> import_concatenation(const OnnxNode& node, Graph& graph) {
     total_size += input[axis];
   }
   dimensions[axis] = total_size;
-  if (node.inputs.size() == 2 && node.is_constant(0) != node.is_constant(1)) {
-    return add_constant_tokens(node, graph, axis);
+  const auto is_constant = [](const Value* input) { return std::holds_alternative<ConstantValue>(*input); };
+  if (std::ranges::any_of(node.inputs, is_constant) && !std::ranges::all_of(node.inputs, is_constant)) {
+    return add_constant_tokens(node, graph, axis, total_size);
   }
   if (!node.is_constant(0)) {
     TWINFER_RETURN_IF_ERROR(count_elements(dimensions));

@@ -68,6 +68,12 @@ Result<AxisGeometry> read_axis(const OnnxNode& node, const Dimensions& default_k
     return make_model_error("auto_pad '{}' is unknown or conflicts with pads", auto_pad);
   }
   const int64_t slack = input_size + pad_total - extent;
+  // The only window covers the whole input, as in the pooling of Hugging Face's EfficientNet.
+  if (slack < 0 && slack > -stride && node.get_integer("ceil_mode", 0) != 0 && auto_pad == "NOTSET" && pad_total == 0 &&
+      extent == kernel[axis] && node.proto.op_type() != "Conv") {
+    const auto size = static_cast<uint32_t>(input_size);
+    return AxisGeometry{{.size = size}, 1, {size}};
+  }
   if (slack < 0) {
     return make_model_error("the window's extent {} exceeds the padded input's {}", extent, input_size + pad_total);
   }
@@ -326,8 +332,12 @@ Result<Value> reduce_dimensions(const OnnxNode& node, Graph& graph, NodeKind kin
 
 template <NodeKind kKind>
 Result<Value> import_global_pool(const OnnxNode& node, Graph& graph) {
-  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_image(0, graph));
-  return reduce_dimensions(node, graph, kKind, input, {2, 3}, true);
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  const int64_t rank = std::ssize(input.dimensions);
+  if (rank < 3) {
+    return make_model_error("input 0 has {} dimensions, expected at least 3", rank);
+  }
+  return reduce_dimensions(node, graph, kKind, input, create_sequence(2, rank - 2), true);
 }
 
 template <NodeKind kKind>

@@ -32,6 +32,7 @@ class RangeFinder {
         apply_form(*form, *range);
         forms_[index] = std::move(form);
       }
+      range->has_softmax_classes = node.is_softmax_part || keeps_softmax_classes(node);
       ranges_[index] = std::move(range);
     }
     return std::move(ranges_);
@@ -41,6 +42,14 @@ class RangeFinder {
   bool reads_zeros(const GraphNode& node) const {
     return node.kind == NodeKind::kResampling ? node.row_map.reads_zero() || node.column_map.reads_zero()
                                               : node.kind != NodeKind::kMaxPool && graph_.reads_padding(node);
+  }
+
+  bool keeps_softmax_classes(const GraphNode& node) const {
+    const bool mixes_channels = node.kind == NodeKind::kConvolution && node.group_count != node.shape.channel_count;
+    return !mixes_channels && std::ranges::all_of(node.inputs, [&](NodeIndex input) {
+      const std::optional<ValueRange>& range = ranges_[input];
+      return range && range->has_softmax_classes && graph_.nodes[input].shape.channel_count == node.shape.channel_count;
+    });
   }
 
   std::optional<ValueRange> compute_range(const GraphNode& node) const {
@@ -170,11 +179,9 @@ class RangeFinder {
 
   static void apply_form(const SoftmaxForm& form, ValueRange& range) {
     ChannelIntervals intervals{form.offsets, form.offsets};
-    range.has_softmax_classes = true;
     for (const auto& [term, weights] : form.weights_by_term) {
       intervals.minima += weights.colwise().minCoeff().array().min(0).cast<double>();
       intervals.maxima += weights.colwise().maxCoeff().array().max(0).cast<double>();
-      range.has_softmax_classes = range.has_softmax_classes && weights.isDiagonal(0);
     }
     range.intervals = {range.intervals.minima.max(intervals.minima), range.intervals.maxima.min(intervals.maxima)};
   }

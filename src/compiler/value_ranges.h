@@ -9,7 +9,7 @@ struct ValueRange {
   ChannelIntervals intervals;
   // Every path from the input ends in a saturating function, such as a Sigmoid or a Softmax, and not in a mere clip.
   bool follows_function = false;
-  // Each channel is a multiple of the same class of one Softmax or of several, with all their classes.
+  // The channels are the classes of one Softmax or of several, in their order.
   bool has_softmax_classes = false;
 };
 

@@ -1,0 +1,215 @@
+"""Layers of the supported networks, in the nodes that Hugging Face's, Keras's and PyTorch's exports have."""
+
+import numpy as np
+import pytest
+from compiler_fixtures import SIZE, GraphBuilder, create_session
+
+pytest_plugins = ["compiler_fixtures"]
+
+TOKEN_COUNT = 16
+
+
+def add_reshape(builder, tensor, *dimensions):
+    return builder.add_node("Reshape", tensor, builder.add_integers(dimensions))
+
+
+def add_heads(builder, tokens, permutation=(0, 2, 1, 3)):
+    projection = builder.add_node("MatMul", tokens, builder.add_weights(8, 8))
+    return builder.add_node("Transpose", add_reshape(builder, projection, 1, -1, 2, 4), perm=permutation)
+
+
+def merge_heads(builder, heads):
+    return add_reshape(builder, builder.add_node("Transpose", heads, perm=[0, 2, 1, 3]), 1, -1, 8)
+
+
+def add_attention(builder, tokens, add_weights):
+    logits = builder.add_node("MatMul", add_heads(builder, tokens), add_heads(builder, tokens, (0, 2, 3, 1)))
+    return merge_heads(builder, builder.add_node("MatMul", add_weights(logits), add_heads(builder, tokens)))
+
+
+def add_leading_tokens(builder, tokens):
+    return builder.add_node("Concat", builder.add_weights(1, 1, 8), builder.add_weights(1, 4, 8), tokens, axis=1)
+
+
+def add_inserted_registers(builder, tokens):
+    tokens = builder.add_node("Concat", builder.add_weights(1, 1, 8), tokens, axis=1)
+    parts = builder.add_slice(tokens, 0, 1), builder.add_weights(1, 4, 8), builder.add_slice(tokens, 1, 99)
+    return builder.add_node("Concat", *parts, builder.add_weights(1, 2, 8), axis=1)
+
+
+def add_scattered_mask(builder, tokens):
+    positions = builder.add_node("Range", *map(builder.add_integers, (15, 4, -2)))
+    indices = builder.add_node("Unsqueeze", positions, builder.add_integers([1]))
+    mask = builder.add_node(
+        "ScatterND", builder.add_constant(np.zeros(TOKEN_COUNT)), indices, builder.add_constant([-100] * 6)
+    )
+    return add_attention(builder, tokens, lambda logits: builder.add_node("Softmax", builder.add_node("Add", logits, mask)))
+
+
+def add_guarded_softmax(builder, tokens):
+    def add_weights(logits):
+        weights = builder.add_node("Softmax", logits)
+        return builder.add_node("Where", builder.add_node("IsNaN", weights), builder.add_constant(0), weights)
+
+    return add_attention(builder, tokens, add_weights)
+
+
+def add_decomposed_einsum(builder, tokens):
+    def add_weights(logits):
+        shape = builder.add_node("Shape", logits)
+        head_count = builder.add_node("ReduceProd", builder.add_slice(shape, 0, 2, 0))
+        sizes = builder.add_node("Concat", head_count, builder.add_integers([TOKEN_COUNT, TOKEN_COUNT, 1]), axis=0)
+        squeezed = builder.add_node("Squeeze", builder.add_node("Reshape", logits, sizes), builder.add_integers([3]))
+        return builder.add_node("Unsqueeze", builder.add_node("Softmax", squeezed), builder.add_integers([0]))
+
+    return add_attention(builder, tokens, add_weights)
+
+
+def add_attention_operator(builder, tokens):
+    heads = [add_heads(builder, tokens) for _ in range(3)]
+    return merge_heads(builder, builder.add_node("Attention", *heads, builder.add_weights(TOKEN_COUNT, TOKEN_COUNT)))
+
+
+def add_attention_operator_with_head_counts(builder, tokens):
+    operands = [builder.add_node("MatMul", tokens, builder.add_weights(8, 8)) for _ in range(3)]
+    return builder.add_node("Attention", *operands, q_num_heads=2, kv_num_heads=2, scale=0.8)
+
+
+def add_resized_embeddings(builder, tokens):
+    for mode, coordinates in (("cubic", "half_pixel"), ("linear", "align_corners")):
+        operands = builder.add_weights(1, 8, 7, 3), "", "", builder.add_integers([1, 8, 4, 4])
+        resized = builder.add_node("Resize", *operands, mode=mode, coordinate_transformation_mode=coordinates)
+        embeddings = builder.add_node("Transpose", add_reshape(builder, resized, 1, 8, -1), perm=[0, 2, 1])
+        tokens = builder.add_node("Add", tokens, embeddings)
+    return tokens
+
+
+def add_thresholded_softplus(builder, tokens):
+    is_large = builder.add_node("Greater", tokens, builder.add_constant(20))
+    return builder.add_node("Where", is_large, tokens, builder.add_node("Softplus", tokens))
+
+
+def add_channel_mean(builder, tensor):
+    return builder.add_node("ReduceMean", tensor, builder.add_integers([-1]))
+
+
+def add_inverse_root(builder, variance):
+    return builder.add_node("Reciprocal", builder.add_node("Sqrt", builder.add_node("Add", variance, builder.add_constant(0.01))))
+
+
+def add_rms_normalization(builder, tokens):
+    mean_square = add_channel_mean(builder, builder.add_node("Pow", tokens, builder.add_constant(2)))
+    return builder.add_node("Mul", tokens, add_inverse_root(builder, mean_square))
+
+
+def add_keras_layer_normalization(builder, tokens):
+    mean = add_channel_mean(builder, tokens)
+    mean_square = add_channel_mean(builder, builder.add_node("Mul", tokens, tokens))
+    variance = builder.add_node("Sub", mean_square, builder.add_node("Mul", mean, mean))
+    inverse = add_inverse_root(builder, builder.add_node("Max", variance, builder.add_constant(0)))
+    factors = builder.add_node("Mul", inverse, builder.add_weights(1, 8))
+    offsets = builder.add_node("Sub", builder.add_weights(1, 8), builder.add_node("Mul", mean, factors))
+    return builder.add_node("Add", builder.add_node("Mul", tokens, factors), offsets)
+
+
+def add_pool_of_tokens(builder, tokens):
+    pooled = builder.add_node("GlobalAveragePool", builder.add_node("Transpose", tokens, perm=[0, 2, 1]))
+    return builder.add_node("Transpose", pooled, perm=[0, 2, 1])
+
+
+def save_token_model(path, add_layer):
+    builder = GraphBuilder()
+    patches = add_reshape(builder, builder.add_convolution("image", 8, 1, 4, 4, strides=[4, 4]), 1, 8, -1)
+    tokens = add_layer(builder, builder.add_node("Transpose", patches, perm=[0, 2, 1]))
+    token_count = {add_leading_tokens: 21, add_inserted_registers: 23, add_pool_of_tokens: 1}.get(add_layer, TOKEN_COUNT)
+    logits = builder.add_node("Gemm", builder.add_node("Flatten", tokens), builder.add_weights(3, 8 * token_count), transB=1)
+    return builder.save_model(path, builder.add_node("Softmax", logits), opset=23)
+
+
+def assert_float_graph(path, evaluate_onnx):
+    batch = np.random.default_rng(0).normal(size=(1, 1, SIZE, SIZE)).astype(np.float32)
+    actual = evaluate_onnx(path, batch)
+    assert not isinstance(actual, str), actual
+    expected = create_session(path).run(None, {"image": batch})[0].reshape(1, -1)
+    np.testing.assert_allclose(actual, [expected] * 2, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "add_layer",
+    [
+        add_leading_tokens,
+        add_inserted_registers,
+        add_scattered_mask,
+        add_guarded_softmax,
+        add_decomposed_einsum,
+        add_attention_operator,
+        add_attention_operator_with_head_counts,
+        add_resized_embeddings,
+        add_thresholded_softplus,
+        add_rms_normalization,
+        add_keras_layer_normalization,
+        add_pool_of_tokens,
+    ],
+)
+def test_layer_of_tokens_matches_onnx_runtime(add_layer, evaluate_onnx, assert_scores, tmp_path):
+    path = save_token_model(tmp_path / "model.onnx", add_layer)
+    assert_float_graph(path, evaluate_onnx)
+    assert_scores(path, activation=None)
+
+
+@pytest.mark.parametrize("threshold", [0, 1, 700])
+def test_where_with_a_jump_is_refused(threshold, get_refusal, tmp_path):
+    def add_jump(builder, tokens):
+        is_large = builder.add_node("Greater", tokens, builder.add_constant(threshold))
+        return builder.add_node("Where", is_large, builder.add_constant(-1), builder.add_node("Tanh", tokens))
+
+    assert "(Where)" in get_refusal(save_token_model(tmp_path / "model.onnx", add_jump), activation=None)
+
+
+@pytest.mark.parametrize("channel_count", [1, 8])
+@pytest.mark.parametrize("form", ["tile", "expand", "gather", "upsample"])
+def test_repetition_of_positions_is_an_upsampling(form, channel_count, evaluate_onnx, compile_model, tmp_path):
+    builder = GraphBuilder()
+    features = builder.add_node("Relu", builder.add_convolution("image", channel_count, 1, 2, 4, strides=[2, 4]))
+    if form == "tile":
+        features = builder.add_node("Transpose", features, perm=[0, 2, 3, 1])
+        for axis, repeats, width in ((2, [1, 1, 2, 1, 1], 4), (3, [1, 1, 1, 4, 1], SIZE)):
+            unsqueezed = builder.add_node("Unsqueeze", features, builder.add_integers([axis]))
+            tiled = builder.add_node("Tile", unsqueezed, builder.add_integers(repeats))
+            features = add_reshape(builder, tiled, 1, SIZE, width, channel_count)
+        features = builder.add_node("Transpose", features, perm=[0, 3, 1, 2])
+    elif form == "expand":
+        digits = add_reshape(builder, features, 1, channel_count, 8, 1, 4, 1)
+        expanded = builder.add_node("Expand", digits, builder.add_integers([2, 1, 4]))
+        features = add_reshape(builder, expanded, 1, channel_count, SIZE, SIZE)
+    elif form == "gather":
+        for axis, factor in ((2, 2), (3, 4)):
+            features = builder.add_node("Gather", features, builder.add_integers(np.arange(SIZE) // factor), axis=axis)
+    else:
+        features = builder.add_node("Upsample", features, scales=[1.0, 1.0, 2.0, 4.0])
+    mask = builder.add_node("Sigmoid", builder.add_convolution(features, 2, channel_count, 3, 3, pads=[1] * 4))
+    path = builder.save_model(tmp_path / "model.onnx", mask, opset=7 if form == "upsample" else 17)
+    assert_float_graph(path, evaluate_onnx)
+    compile_model(path, activation=None)
+
+
+def test_pool_that_exceeds_its_input_with_ceil_mode_is_global(evaluate_onnx, tmp_path):
+    builder = GraphBuilder()
+    window = {"kernel_shape": [1280] * 2, "strides": [1280] * 2, "ceil_mode": 1, "count_include_pad": 1}
+    pooled = builder.add_node("Flatten", builder.add_node("AveragePool", builder.add_stem(), **window))
+    assert_float_graph(builder.save_model(tmp_path / "model.onnx", pooled, opset=19), evaluate_onnx)
+
+
+@pytest.mark.parametrize("is_channels_last", [False, True])
+@pytest.mark.parametrize("channel_count", [1, 3])
+def test_layers_decide_a_dynamic_channel_count(channel_count, is_channels_last, compile_model, tmp_path):
+    models = []
+    sizes = [SIZE, SIZE, channel_count] if is_channels_last else [channel_count, SIZE, SIZE]
+    for input_shape in ([1, *sizes], ["batch", "first", "second", "third"]):
+        builder = GraphBuilder(channel_count, input_shape=input_shape)
+        image = builder.add_node("Transpose", "image", perm=[0, 3, 1, 2]) if is_channels_last else "image"
+        features = builder.add_node("Relu", builder.add_convolution(image, 8, channel_count, 3, 3))
+        path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features))
+        compile_model(path, "--input-size", f"{SIZE},{SIZE}")
+        models.append((tmp_path / "model.twm").read_bytes())
+    assert models[0] == models[1]
