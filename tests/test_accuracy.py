@@ -125,9 +125,7 @@ def test_reference_reports_clamping_per_scan(upper_limit, compile_model, compute
     assert [line.count("activations clamped") for line in lines] == expected_counts
 
 
-@pytest.mark.parametrize(
-    "tolerance", [pytest.param(1e-4, id="clamping"), pytest.param(TOLERANCE, id="rounding")]
-)
+@pytest.mark.parametrize("tolerance", [pytest.param(1e-4, id="clamping"), pytest.param(TOLERANCE, id="rounding")])
 def test_unusual_scan_is_accurate_or_gets_no_score(tolerance, compile_model, run_twinfer, tmp_path):
     pattern = np.random.default_rng(0).integers(2, size=(96, 96))
     path = save_matched_filter(tmp_path / "model.onnx", pattern)
@@ -135,6 +133,16 @@ def test_unusual_scan_is_accurate_or_gets_no_score(tolerance, compile_model, run
     scans = write_images(tmp_path / "scans", [255 * pattern])
     result = json.loads(run_twinfer("reference", tmp_path / "model.twm", *scans, "--json", check=False).stdout)
     assert "logits" not in result or abs(result["logits"] - compute_float_logits(path, scans)).max() <= tolerance
+
+
+def test_large_directory_keeps_its_extreme_images(compile_model, compute_results, tmp_path):
+    pattern = np.random.default_rng(0).integers(2, size=(64, 64))
+    path = save_matched_filter(tmp_path / "model.onnx", pattern)
+    scans = write_images(tmp_path / "scans", [np.full_like(pattern, index % 256) for index in range(600)])
+    (added_scan,) = write_images(tmp_path / "unusual", [255 * pattern])
+    added_scan = added_scan.rename(scans[0].with_name("unusual.png"))
+    compile_model(path, "--output-activation", "none", "--tolerance", 1e-3, calibration=scans[0].parent)
+    assert compute_results([added_scan])[0]["clamped_activation_count"] == 0
 
 
 @pytest.mark.parametrize(("side", "is_refused"), [(20, False), (256, True)])

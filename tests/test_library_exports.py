@@ -43,7 +43,9 @@ def add_scattered_mask(builder, tokens):
     mask = builder.add_node(
         "ScatterND", builder.add_constant(np.zeros(TOKEN_COUNT)), indices, builder.add_constant([-100] * 6)
     )
-    return add_attention(builder, tokens, lambda logits: builder.add_node("Softmax", builder.add_node("Add", logits, mask)))
+    return add_attention(
+        builder, tokens, lambda logits: builder.add_node("Softmax", builder.add_node("Add", logits, mask))
+    )
 
 
 def add_guarded_softmax(builder, tokens):
@@ -94,7 +96,9 @@ def add_channel_mean(builder, tensor):
 
 
 def add_inverse_root(builder, variance):
-    return builder.add_node("Reciprocal", builder.add_node("Sqrt", builder.add_node("Add", variance, builder.add_constant(0.01))))
+    return builder.add_node(
+        "Reciprocal", builder.add_node("Sqrt", builder.add_node("Add", variance, builder.add_constant(0.01)))
+    )
 
 
 def add_rms_normalization(builder, tokens):
@@ -121,8 +125,12 @@ def save_token_model(path, add_layer):
     builder = GraphBuilder()
     patches = add_reshape(builder, builder.add_convolution("image", 8, 1, 4, 4, strides=[4, 4]), 1, 8, -1)
     tokens = add_layer(builder, builder.add_node("Transpose", patches, perm=[0, 2, 1]))
-    token_count = {add_leading_tokens: 21, add_inserted_registers: 23, add_pool_of_tokens: 1}.get(add_layer, TOKEN_COUNT)
-    logits = builder.add_node("Gemm", builder.add_node("Flatten", tokens), builder.add_weights(3, 8 * token_count), transB=1)
+    token_count = {add_leading_tokens: 21, add_inserted_registers: 23, add_pool_of_tokens: 1}.get(
+        add_layer, TOKEN_COUNT
+    )
+    logits = builder.add_node(
+        "Gemm", builder.add_node("Flatten", tokens), builder.add_weights(3, 8 * token_count), transB=1
+    )
     return builder.save_model(path, builder.add_node("Softmax", logits), opset=23)
 
 
@@ -191,6 +199,12 @@ def test_repetition_of_positions_is_an_upsampling(form, channel_count, evaluate_
     path = builder.save_model(tmp_path / "model.onnx", mask, opset=7 if form == "upsample" else 17)
     assert_float_graph(path, evaluate_onnx)
     compile_model(path, activation=None)
+
+
+def test_logarithm_of_a_mask_is_refused_with_its_remedy(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_node("LogSoftmax", builder.add_stem(), axis=1))
+    assert "export its Softmax, or its logits" in get_refusal(path, activation=None)
 
 
 def test_pool_that_exceeds_its_input_with_ceil_mode_is_global(evaluate_onnx, tmp_path):

@@ -51,7 +51,9 @@ def compute_result(run_twinfer, unseen_scans, tmp_path):
 
 
 @pytest.mark.parametrize("form", ["resize", "exponential", "hard_sigmoid", "blur"])
-def test_probabilities_get_no_second_activation(form, compile_model, get_refusal, compute_result, unseen_scans, tmp_path):
+def test_probabilities_get_no_second_activation(
+    form, compile_model, get_refusal, compute_result, unseen_scans, tmp_path
+):
     builder = GraphBuilder()
     logits, _ = add_coarse_logits(builder)
     if form == "exponential":
@@ -72,7 +74,9 @@ def test_probabilities_get_no_second_activation(form, compile_model, get_refusal
 def test_image_of_an_ambiguous_kind_is_refused_with_its_remedy(compile_model, get_refusal, compute_result, tmp_path):
     builder = GraphBuilder()
     logits, features = add_coarse_logits(builder)
-    levels = builder.add_node("Mul", add_resize(builder, builder.add_node("Sigmoid", logits)), builder.add_constant(255))
+    levels = builder.add_node(
+        "Mul", add_resize(builder, builder.add_node("Sigmoid", logits)), builder.add_constant(255)
+    )
     path = builder.save_model(tmp_path / "model.onnx", levels)
     assert "may not be a probability" in get_refusal(path, activation=None)
     builder.save_model(path, builder.add_classifier(features), levels)
@@ -120,7 +124,9 @@ def test_heat_map_region_follows_the_resize(attributes, offset, step, compile_mo
     builder = GraphBuilder()
     logits, features = add_coarse_logits(builder)
     heat_map = add_resize(builder, logits, 32, **attributes)
-    compile_model(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features), heat_map), "--heat-maps")
+    compile_model(
+        builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features), heat_map), "--heat-maps"
+    )
     region = compute_result()["heat_map_regions"][heat_map]
     assert [region["top"], region["height"]] == pytest.approx([(2 * offset + 0.5 - step) / SIZE, 64 * step / SIZE])
 
@@ -168,7 +174,9 @@ def test_heat_map_of_two_halves_is_refused_at_any_depth(get_refusal, tmp_path):
 def test_softmax_mask_beside_a_heat_map_has_a_background_or_its_labels(compile_model, compute_result, tmp_path):
     builder = GraphBuilder()
     logits, features = add_coarse_logits(builder, channel_count=2)
-    mask = builder.add_node("Softmax", builder.add_node("Resize", logits, "", builder.add_constant([1, 1, 2, 2])), axis=1)
+    mask = builder.add_node(
+        "Softmax", builder.add_node("Resize", logits, "", builder.add_constant([1, 1, 2, 2])), axis=1
+    )
     path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features), mask, logits)
     compile_model(path, "--heat-maps")
     assert list(compute_result()["masks"]) == ["background", f"{mask}_1"]
@@ -212,7 +220,9 @@ def test_fused_function_keeps_its_behaviour_for_large_inputs(form, evaluate_onnx
 
 def test_resize_that_keeps_the_shape_is_refused(get_refusal, tmp_path):
     builder = GraphBuilder()
-    resized = builder.add_node("Resize", builder.add_stem(), "", builder.add_constant([1, 1, 1.05, 1.05]), mode="linear")
+    resized = builder.add_node(
+        "Resize", builder.add_stem(), "", builder.add_constant([1, 1, 1.05, 1.05]), mode="linear"
+    )
     path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(resized))
     assert "runtimes disagree on the scale 1.05" in get_refusal(path)
 
@@ -227,12 +237,16 @@ def test_expected_scores_check_a_mask_beside_scores(compile_model, get_refusal, 
 
     def write_scores(header, *columns):
         rows = np.column_stack([values[:, :3], *columns])
-        lines = [",".join([str(scan), *map("{:.6f}".format, row)]) for scan, row in zip(unseen_scans, rows, strict=True)]
+        lines = [
+            ",".join([str(scan), *map("{:.6f}".format, row)]) for scan, row in zip(unseen_scans, rows, strict=True)
+        ]
         (tmp_path / "scores.csv").write_text("\n".join([header, *lines]))
         return tmp_path / "scores.csv"
 
     assert f"but not '{mask}'" in get_refusal(path, *flags, write_scores("image,a,b,c"))
-    assert f"has {mask} = " in get_refusal(path, *flags, write_scores(f"image,a,b,c,{mask}", values[:, 3:].mean(axis=1)))
+    assert f"has {mask} = " in get_refusal(
+        path, *flags, write_scores(f"image,a,b,c,{mask}", values[:, 3:].mean(axis=1))
+    )
     means = (1 / (1 + np.exp(-values[:, 3:]))).mean(axis=1)
     assert "Matches --expected-scores" in compile_model(path, *flags, write_scores(f"image,a,b,c,{mask}", means)).stdout
 
@@ -240,7 +254,9 @@ def test_expected_scores_check_a_mask_beside_scores(compile_model, get_refusal, 
 def test_comparison_matches_a_mask_before_a_heat_map(compile_model, run_twinfer, unseen_scans, tmp_path):
     builder = GraphBuilder()
     logits, features = add_coarse_logits(builder)
-    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features), add_resize(builder, logits), logits)
+    path = builder.save_model(
+        tmp_path / "model.onnx", builder.add_classifier(features), add_resize(builder, logits), logits
+    )
     compile_model(path, "--heat-maps", "--output-activation", "softmax,sigmoid,none")
     run_twinfer("model", "compare", tmp_path / "model.twm", path, unseen_scans[0].parent)
 

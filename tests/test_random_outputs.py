@@ -33,7 +33,10 @@ class DetectorBuilder(GraphBuilder):
         return self.add_slice(tensor, -1, -99, 3, -1)
 
     def add_features(self, image):
-        return self.add_node("Relu", self.add_node("Conv", image, self.add_constant(np.ones((1, 1, 1, 1)))))
+        """The neighbours give each pixel its own rounding error, as in a trained layer."""
+        weights = self.generator.normal(0, 0.02, (1, 1, 3, 3))
+        weights[0, 0, 1, 1] = 1
+        return self.add_node("Relu", self.add_node("Conv", image, self.add_constant(weights), pads=[1] * 4))
 
     def add_logits(self, features, class_count=1, factor=1):
         """The last class is the finding."""
@@ -154,7 +157,9 @@ def test_finding_that_calibration_lacks_gets_its_score(form, compile_model, eval
         background = builder.add_slice(builder.add_node("Softmax", builder.add_logits(features, 2), axis=1), 0, 1)
         output = add_maximum(builder.add_node("Sub", builder.add_constant(1), background))
     elif form == "ensemble":
-        members = [builder.add_node("Sigmoid", add_maximum(builder.add_logits(features, 1, factor))) for factor in (1, 2)]
+        members = [
+            builder.add_node("Sigmoid", add_maximum(builder.add_logits(features, 1, factor))) for factor in (1, 2)
+        ]
         output = builder.add_node("Div", builder.add_node("Add", *members), builder.add_constant(2))
     elif form != "mask":
         gated = builder.add_node("Mul", features, output)

@@ -230,15 +230,18 @@ def test_other_attention_is_refused(add_softmax, get_refusal, tmp_path):
     assert "supported only as softmax(Q K^T * scalar + constant) V" in message
 
 
-def test_position_embedding_may_only_keep_its_size(assert_scores, get_refusal, tmp_path):
-    def save_model(size):
+def test_position_embedding_is_resized_only_with_a_plain_filter(assert_scores, get_refusal, tmp_path):
+    def save_model(size, **attributes):
         builder = TransformerBuilder()
         sizes = builder.add_integers([1, 8, SIZE, SIZE])
-        embedding = builder.add_node("Resize", builder.add_weights(1, 8, size, size), "", "", sizes, mode="cubic")
+        embedding = builder.add_node(
+            "Resize", builder.add_weights(1, 8, size, size), "", "", sizes, mode="cubic", **attributes
+        )
         features = builder.add_node("Relu", builder.add_node("Add", builder.add_stem(), embedding))
         return builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features))
 
-    assert "interpolate them before the export" in get_refusal(save_model(SIZE // 2))
+    assert "interpolate them before the export" in get_refusal(save_model(SIZE // 2, exclude_outside=1))
+    assert_scores(save_model(SIZE // 2))
     assert_scores(save_model(SIZE))
 
 

@@ -39,5 +39,7 @@ twice the range needs up to three times the accumulator's, and 24 of the fine-tu
 What remains is to refuse new scans for all of these models, by dropping the window's condition in `check_ambiguous_windows()`. That stops each
 hospital at its upgrade until its vendor acts, also for models that miss on no radiograph above. Models of 0.1.0 must stay usable, so we did not.
 
-**Tests.** `test_unusual_scan_is_accurate_or_gets_no_score`, whose rounding case is an expected failure, and
+**Tests.** `test_unusual_scan_is_accurate_or_gets_no_score`, whose rounding case was an expected failure, and
 `test_drawn_wires_stay_within_the_tolerance_or_get_no_score`.
+
+Later, [a least number of steps per weight](../rare-findings.md#weights) ended that rounding case, and the test passes. Correlated rounding errors of activations remain.

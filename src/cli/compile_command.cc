@@ -61,6 +61,14 @@ void print_cost_estimate(const model::CompiledModel& draft) {
   }
 }
 
+// The widest rings hold only short sums in the triples that a pair generates itself.
+void print_need_for_dealers(const model::CompiledModel& model) {
+  if (const auto planned = create_planned_model(model, protocol::Mode::kPair, Hardware()); !planned.is_ok()) {
+    fmt::print("Only a cluster with dealers can serve this model, which a larger --tolerance avoids: {}\n",
+               planned.get_error().message);
+  }
+}
+
 Result<compiler::Compilation> compile_with_progress(const CompileArguments& arguments) {
   StagedProgressBar progress;
   compiler::CompileOptions options = arguments.options;
@@ -93,6 +101,9 @@ Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
                  output.name);
     }
   }
+  if (compilation.model.manifest.program.word_bits == 64) {
+    print_need_for_dealers(compilation.model);
+  }
   if (const Status status = model::check_validation_record(compilation.model.validation); !status.is_ok()) {
     fmt::print("Not ready for hospitals: {}\n", status.get_error().message);
   }
@@ -107,9 +118,9 @@ void add_compile_command(CLI::App& parent) {
   command.add_option("model", arguments->onnx_path, "ONNX file")->required();
   command.add_option("--name", arguments->options.name, "Name under which hospitals request the model")->required();
   command
-      .add_option(
-          "--calibration", arguments->calibration_directory,
-          "Directory of typical scans: at least 8, and 100 to publish outside a local cluster; at most 512 are used")
+      .add_option("--calibration", arguments->calibration_directory,
+                  "Directory of typical scans: at least 8, and 100 to publish outside a local cluster; of over 512, a "
+                  "sample and those beyond its ranges are used")
       ->required();
   command.add_option("--output", arguments->output_path, "Model file to write; it holds the weights in the clear")
       ->required();

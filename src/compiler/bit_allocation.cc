@@ -34,11 +34,14 @@ constexpr double kResidualBatchShare = 0.9;
 constexpr double kBiasVarianceFactor = 2;
 // If the rings limit the precision, this factor on the best miss rate saves several percent of the bytes.
 constexpr double kRingLimitedFactor = 1.2;
-// The Hessians omit the directions in which no calibration scan varies. For those, a convolution's typical weight has at
-// least this many integer steps, as far as its ring allows.
+// The Hessians omit the directions in which no calibration scan varies. For those, a convolution's typical weight has
+// at least this many integer steps, as far as its ring allows.
 constexpr double kMinWeightStepCount = 4;
 // In the layer that gives logits, the relative error of the weights is also that of a rare finding's large logit.
 constexpr double kMinLogitWeightStepCount = 256;
+// The errors of n weights change their layer's gain like one error of 1 / sqrt(n) steps. Calibration does not show that
+// either, unless a scan has the finding. This many steps keep it near 3e-4.
+constexpr double kMinGainStepCount = 1024;
 constexpr double kMinLogPrice = -16;
 constexpr double kMaxLogPrice = 64;
 
@@ -106,19 +109,20 @@ int estimate_residual_bit_budget(const Graph& graph, const GraphNode& convolutio
   return get_max_residual_sum_bits(max_ring_bits) - std::ilogb(sum) - 1;
 }
 
-// The accumulator bits beyond the input's activation bits at which the root mean square of the weights that are not 0 is
-// `step_count` integer steps.
+// The accumulator bits beyond the input's activation bits at which the root mean square of the weights that are not 0
+// is `step_count` integer steps, or more if they are few.
 int compute_min_added_bits(const GraphNode& convolution, const ChannelVector& input_range,
                            const ChannelVector& output_range, double step_count) {
   double square_sum = 0;
   for (Eigen::Index row = 0; row < convolution.weights.rows(); ++row) {
     for (Eigen::Index channel = 0; channel < convolution.weights.cols(); ++channel) {
-      const double weight = convolution.weights(row, channel) * input_range[get_input_channel(convolution, row, channel)] /
-                            output_range[channel];
+      const double weight = convolution.weights(row, channel) *
+                            input_range[get_input_channel(convolution, row, channel)] / output_range[channel];
       square_sum += weight * weight;
     }
   }
   const auto weight_count = static_cast<double>((convolution.weights.array() != 0).count());
+  step_count = std::max(step_count, kMinGainStepCount / std::sqrt(std::max(weight_count, 1.0)));
   const double bits = square_sum > 0 ? std::log2(step_count / std::sqrt(square_sum / weight_count)) : -INFINITY;
   return static_cast<int>(std::ceil(std::clamp<double>(bits, -kWideRingBits, kWideRingBits)));
 }
@@ -134,7 +138,7 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
   for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
     if (sensitivity.squared_gradients[index].size() > 0) {
       // A uniform error of one step has the variance 1 / 12.
-      const ChannelVector variances = ranges[index].square() / 12;
+      const ChannelVector variances = ranges[index].head(sensitivity.squared_gradients[index].cols()).square() / 12;
       layers[index].scan_gains = sensitivity.squared_gradients[index] * variances.matrix().transpose();
       layers[index].mean_gain = (sensitivity.compute_mean_squared_gradients(index) * variances).sum();
     }

@@ -1,5 +1,6 @@
 #include "compiler/compiler.h"
 
+#include <map>
 #include <set>
 
 #include "base/file.h"
@@ -23,6 +24,7 @@ namespace twinfer::compiler {
 namespace {
 
 constexpr size_t kMaxImageCount = 512;
+constexpr size_t kMaxExtremeImageCount = 128;
 constexpr size_t kHoldOutPeriod = 4;
 // Leaves most of the tolerance to the program's own rounding, and to scans that calibration does not have.
 constexpr int kRoundingMargin = 3;
@@ -69,24 +71,38 @@ struct ImageSets {
   std::vector<imaging::PixelTensor> calibration;
   std::vector<imaging::PixelTensor> held_out;
   size_t distinct_count = 0;
+  std::vector<std::filesystem::path> omitted_paths;  // Of a directory with more than kMaxImageCount images.
 };
+
+Result<std::vector<imaging::PixelTensor>> read_images(std::span<const std::filesystem::path> paths,
+                                                      const imaging::Preprocessing& preprocessing) {
+  std::vector<Result<imaging::PixelTensor>> results(paths.size(), imaging::PixelTensor{});
+  run_in_parallel(paths.size(), [&](size_t index) {
+    const Result<std::string> contents = read_file(paths[index], imaging::kMaxFileByteCount);
+    results[index] = contents.is_ok() ? imaging::preprocess_image(*contents, preprocessing) : contents.get_error();
+  });
+  std::vector<imaging::PixelTensor> images;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (!results[index].is_ok()) {
+      return add_context(results[index].get_error(), fmt::format("calibration image {}", paths[index].string()));
+    }
+    images.push_back(std::move(*results[index]));
+  }
+  return images;
+}
 
 Result<ImageSets> load_images(const std::filesystem::path& directory, const imaging::Preprocessing& preprocessing) {
   TWINFER_ASSIGN_OR_RETURN(const auto paths, imaging::list_scans({directory}));
-  std::vector<Result<imaging::PixelTensor>> images(std::min(paths.size(), kMaxImageCount), imaging::PixelTensor{});
-  const auto get_path = [&](size_t index) { return paths[index * paths.size() / images.size()]; };
-  run_in_parallel(images.size(), [&](size_t index) {
-    const Result<std::string> contents = read_file(get_path(index), imaging::kMaxFileByteCount);
-    images[index] = contents.is_ok() ? imaging::preprocess_image(*contents, preprocessing) : contents.get_error();
-  });
   ImageSets sets;
-  std::set<imaging::PixelTensor> distinct_images;
+  std::vector<std::filesystem::path> sampled_paths;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const bool is_sampled = index == sampled_paths.size() * paths.size() / std::min(paths.size(), kMaxImageCount);
+    (is_sampled ? sampled_paths : sets.omitted_paths).push_back(paths[index]);
+  }
+  TWINFER_ASSIGN_OR_RETURN(std::vector<imaging::PixelTensor> images, read_images(sampled_paths, preprocessing));
+  const std::set<imaging::PixelTensor> distinct_images(images.begin(), images.end());
   for (size_t index = 0; index < images.size(); ++index) {
-    if (!images[index].is_ok()) {
-      return add_context(images[index].get_error(), fmt::format("calibration image {}", get_path(index).string()));
-    }
-    distinct_images.insert(*images[index]);
-    ((index + 1) % kHoldOutPeriod == 0 ? sets.held_out : sets.calibration).push_back(std::move(*images[index]));
+    ((index + 1) % kHoldOutPeriod == 0 ? sets.held_out : sets.calibration).push_back(std::move(images[index]));
   }
   if (images.size() < kMinImageCount) {
     return make_error(ErrorCode::kInvalidArgument, "{} has {} calibration images, but at least {} are needed",
@@ -94,6 +110,44 @@ Result<ImageSets> load_images(const std::filesystem::path& directory, const imag
   }
   sets.distinct_count = distinct_images.size();
   return sets;
+}
+
+// Adds the omitted images that have the largest activations in relation to the calibration images', if they exceed
+// those. So a scan that a vendor adds for its range is always used.
+Status add_extreme_images(const Graph& graph, const model::Manifest& manifest, ImageSets& images) {
+  if (images.omitted_paths.empty()) {
+    return {};
+  }
+  const auto measure_peaks = [&](std::span<const imaging::PixelTensor> batch) {
+    Eigen::ArrayXXf peaks = Eigen::ArrayXXf::Zero(std::ssize(graph.nodes), std::ssize(batch));
+    run_evaluations(graph, 1, batch.size(), [&](size_t scan) {
+      const std::vector<Matrix> tensors = evaluate_graph(graph, create_graph_input(manifest, batch[scan]));
+      std::ranges::transform(tensors, peaks.col(static_cast<Eigen::Index>(scan)).begin(),
+                             [](const Matrix& tensor) { return tensor.lpNorm<Eigen::Infinity>(); });
+    });
+    return peaks;
+  };
+  const Eigen::ArrayXf limits =
+      measure_peaks(images.calibration).rowwise().maxCoeff().max(std::numeric_limits<float>::min());
+  std::multimap<float, imaging::PixelTensor, std::greater<>> images_by_excess;
+  for (std::span<const std::filesystem::path> paths = images.omitted_paths; !paths.empty();) {
+    TWINFER_ASSIGN_OR_RETURN(std::vector<imaging::PixelTensor> batch,
+                             read_images(paths.first(std::min(paths.size(), kMaxImageCount)), manifest.preprocessing));
+    paths = paths.subspan(batch.size());
+    const Eigen::ArrayXXf ratios = measure_peaks(batch).colwise() / limits;
+    for (Eigen::Index scan = 0; scan < ratios.cols(); ++scan) {
+      if (const float excess = ratios.col(scan).maxCoeff(); excess > 1) {
+        images_by_excess.emplace(excess, std::move(batch[scan]));
+      }
+      if (images_by_excess.size() > kMaxExtremeImageCount) {
+        images_by_excess.erase(std::prev(images_by_excess.end()));
+      }
+    }
+  }
+  for (auto& [excess, image] : images_by_excess) {
+    images.calibration.push_back(std::move(image));
+  }
+  return {};
 }
 
 // The integer program keeps more bits than a quantized ONNX model, so it computes that model without its rounding.
@@ -156,6 +210,7 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
   graph = replace_with_thresholds(rewrite_graph(std::move(graph)));
   TWINFER_RETURN_IF_ERROR(validate_graph_size(graph));
   TWINFER_RETURN_IF_ERROR(model::validate_input_share(graph.nodes[0].shape));
+  TWINFER_RETURN_IF_ERROR(add_extreme_images(graph, manifest, images));
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
                            tune_model(imported, std::move(graph), std::move(manifest), std::move(images.calibration),
                                       std::move(images.held_out), options));
@@ -185,8 +240,9 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
     return compile_graph(std::move(imported), std::move(manifest), calibration_directory, options);
   }
   const std::string context = fmt::format("--expected-scores {}", options.expected_scores_path.string());
-  const auto expected = read_expected_scores(options.expected_scores_path, calibration_directory,
-                                             list_checked_labels(manifest), model::has_placeholder_labels(manifest) ? ScoreKind::kUnnamedPrediction : ScoreKind::kPrediction);
+  const auto expected = read_expected_scores(
+      options.expected_scores_path, calibration_directory, list_checked_labels(manifest),
+      model::has_placeholder_labels(manifest) ? ScoreKind::kUnnamedPrediction : ScoreKind::kPrediction);
   if (const Status status = expected.is_ok() ? check_float_scores(imported, options, *expected) : expected.get_error();
       !status.is_ok()) {
     return add_context(status.get_error(), context);

@@ -63,6 +63,23 @@ TEST(RewritesTest, KeepTheFunctionAndFormLinearTrees) {
               ::testing::Pointwise(::testing::DoubleNear(1e-4), compute_logits(graph, input)));
 }
 
+TEST(SensitivityTest, KeepsOneColumnForAGroupedTensor) {
+  Graph imported;
+  imported.add_node({.name = "image", .shape = kShape});
+  const NodeIndex normalized = imported.add_group_normalization("norm", add_convolution(imported, 0, 1), 1, 1e-3);
+  imported.outputs = {
+      {"mean", imported.add_node({"mean", NodeKind::kAveragePool, {normalized}, {1, 1, 4}, {{6}, {6}}})}};
+  const Graph graph = rewrite_graph(imported);
+  Matrix input = Matrix::Random(36, 4).cwiseAbs();
+  const CalibrationInputs inputs{2, [&](size_t /*index*/) { return input; }};
+  const Ranges ranges = calibrate_ranges(graph, inputs, 1)->ranges;
+  const auto sensitivity = measure_sensitivity(graph, std::vector<model::OutputDescription>(1), ranges, inputs, 0);
+  ASSERT_TRUE(sensitivity.is_ok());
+  for (const DoubleMatrix& squared_gradients : sensitivity->squared_gradients) {
+    EXPECT_LE(squared_gradients.cols(), kShape.channel_count);
+  }
+}
+
 TEST(TuningTest, RefusesARewriteThatChangesTheFunction) {
   Graph imported;
   imported.add_node({.name = "image", .shape = {6, 6, 1}});

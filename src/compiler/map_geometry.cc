@@ -157,7 +157,8 @@ std::optional<Coverage> find_map_coverage(const Graph& graph, const GraphOutput&
   const bool is_decoded = !geometry.is_global && geometry.coarsest_step[1] > geometry.step[1] &&
                           geometry.center[1] - geometry.center[0] + drift > kMaxAlignmentError;
   if (is_decoded || (map.is_mask && graph.has_input_resolution(map))) {
-    const bool covers_input = geometry.is_global || geometry.coverage.measure_distance(whole_input) <= kMaxAlignmentError ||
+    const bool covers_input = geometry.is_global ||
+                              geometry.coverage.measure_distance(whole_input) <= kMaxAlignmentError ||
                               receptive_fields.measure_distance(whole_input) <= kMaxAlignmentError;
     return covers_input ? whole_input : geometry.coverage;
   }

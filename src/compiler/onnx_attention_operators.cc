@@ -242,15 +242,17 @@ Result<TensorValue> pad_tokens(const OnnxNode& node, Graph& graph, const TensorV
         "a constant can join a computed tensor only as further tokens: axis {} must hold all its positions, at most {}",
         axis, model::kMaxSideLength);
   }
-  const NodeIndex flattened = graph.add_node({.name = node.name + "/flatten",
-                                              .kind = NodeKind::kFlattening,
-                                              .inputs = {input.node},
-                                              .shape = {static_cast<uint32_t>(count), 1, shape.channel_count},
-                                              .is_column_major = count > 1 && groups[axis][0].kind == AxisKind::kColumn});
+  const NodeIndex flattened =
+      graph.add_node({.name = node.name + "/flatten",
+                      .kind = NodeKind::kFlattening,
+                      .inputs = {input.node},
+                      .shape = {static_cast<uint32_t>(count), 1, shape.channel_count},
+                      .is_column_major = count > 1 && groups[axis][0].kind == AxisKind::kColumn});
   Dimensions indices(total_count, AxisMap::kZeroIndex);
   std::ranges::copy(create_sequence(0, count), indices.begin() + first_token);
   groups[axis] = {{AxisKind::kRow, total_count}};
-  return create_view(graph.add_resampling(node.name + "/pad", flattened, create_selection_map(indices, 0, 1), {}), groups);
+  return create_view(graph.add_resampling(node.name + "/pad", flattened, create_selection_map(indices, 0, 1), {}),
+                     groups);
 }
 
 }  // namespace

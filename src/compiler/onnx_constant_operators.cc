@@ -84,7 +84,8 @@ Result<Value> import_constant_reduction(const OnnxNode& node, Graph& /*graph*/) 
   }
   TWINFER_RETURN_IF_ERROR(node.check_result_size(result.dimensions));
   const Dimensions indices = create_sequence(0, *count_elements(result.dimensions));
-  const ConstantValue targets = broadcast_constant({result.dimensions, {indices.begin(), indices.end()}}, input->dimensions);
+  const ConstantValue targets =
+      broadcast_constant({result.dimensions, {indices.begin(), indices.end()}}, input->dimensions);
   result.elements.assign(indices.size(), operation == kMultiply ? 1 : operation == kMaximum ? -INFINITY : 0);
   for (size_t index = 0; index < targets.elements.size(); ++index) {
     double& element = result.elements[static_cast<size_t>(targets.elements[index])];
@@ -108,7 +109,10 @@ Error make_masked_assignment_error() {
 }
 
 OperatorImporters list_constant_importers() {
-  return {{"Range", import_range}, {"ReduceProd", import_constant_reduction}, {"ScatterND", import_scatter}, {"Size", import_element_count}};
+  return {{"Range", import_range},
+          {"ReduceProd", import_constant_reduction},
+          {"ScatterND", import_scatter},
+          {"Size", import_element_count}};
 }
 
 }  // namespace twinfer::compiler

@@ -293,6 +293,9 @@ Result<Value> import_log_softmax(const OnnxNode& node, Graph& graph) {
   if (node.is_on_shares) {
     return probabilities;
   }
+  if (graph.nodes[std::get<TensorValue>(probabilities).node].get_position_count() > 1) {
+    return make_model_error("a mask cannot end in a logarithm; export its Softmax, or its logits");
+  }
   return apply_scalar_operation(node, graph, ScalarOperation::kLogarithm, std::array{&probabilities});
 }
 

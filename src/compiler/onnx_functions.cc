@@ -107,7 +107,9 @@ std::vector<ScalarFunction> list_operation_switches(ScalarOperation operation,
   if (operation == kMaximum || operation == kMinimum || is_comparison(operation)) {
     return {[operands](double value) { return operands[0](value) - operands[1](value); }};
   }
-  return operation == kAdd || operation == kSubtract || operation == kNegate || operation == kSelect ? std::vector<ScalarFunction>() : operands;
+  return operation == kAdd || operation == kSubtract || operation == kNegate || operation == kSelect
+             ? std::vector<ScalarFunction>()
+             : operands;
 }
 
 ScalarFunction compose_functions(ScalarFunction outer, ScalarFunction inner) {
@@ -162,8 +164,8 @@ bool FunctionTracker::add_node(const OnnxNode& node) {
     // The pieces of a Where may meet, as in PyTorch's Softplus. add_scalar_function() refuses a jump.
     const bool is_piecewise = is_comparison(operation->second) || operation->second == ScalarOperation::kSelect;
     is_linear = names.size() != operand_count ? std::nullopt
-                : is_piecewise ? std::optional(false)
-                    : is_piecewise_linear(operation->second, node.is_constant(0), node.is_constant(1));
+                : is_piecewise                ? std::optional(false)
+                               : is_piecewise_linear(operation->second, node.is_constant(0), node.is_constant(1));
   }
   if (!is_linear || names.size() < operand_count) {
     return false;

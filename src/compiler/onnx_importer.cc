@@ -91,8 +91,13 @@ void exchange_axes(Axes& axes) {
 
 class Importer {
  public:
-  Importer(const onnx::GraphProto& proto, int64_t opset, std::filesystem::path model_directory, InputSize input_size, ChannelAxis channels)
-      : opset_(opset), model_directory_(std::move(model_directory)), input_size_(input_size), channels_(channels), classifier_(proto) {
+  Importer(const onnx::GraphProto& proto, int64_t opset, std::filesystem::path model_directory, InputSize input_size,
+           ChannelAxis channels)
+      : opset_(opset),
+        model_directory_(std::move(model_directory)),
+        input_size_(input_size),
+        channels_(channels),
+        classifier_(proto) {
     importers_.emplace("Attention", import_attention);
     importers_.merge(list_constant_importers());
     importers_.merge(list_normalization_importers());

@@ -33,7 +33,8 @@ std::vector<ChannelAxis> list_channel_axes(const onnx::GraphProto& graph) {
   return axes.empty() ? std::vector<ChannelAxis>(1) : axes;
 }
 
-Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize input_size, ChannelAxis channels, Graph& graph) {
+Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize input_size, ChannelAxis channels,
+                                 Graph& graph) {
   if (!graph.nodes.empty()) {
     return make_model_error("the graph has a second input '{}', but must have only the image", input.name());
   }
@@ -69,7 +70,8 @@ Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize in
       !std::all_of(dimensions.begin() + 1, dimensions.end(), is_valid_side)) {
     return make_model_error(
         "input '{}' is [{}] (0: dynamic), but must be [batch, channels, height, width], [batch, height, width, "
-        "channels] or [batch, height, width], with fixed sizes of at most {}. Only the batch and the channels may be dynamic, unless "
+        "channels] or [batch, height, width], with fixed sizes of at most {}. Only the batch and the channels may be "
+        "dynamic, unless "
         "--input-size gives the height and width",
         input.name(), declared_dimensions, imaging::kMaxTensorSideLength);
   }

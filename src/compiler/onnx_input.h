@@ -16,6 +16,7 @@ struct ChannelAxis {
 std::vector<ChannelAxis> list_channel_axes(const onnx::GraphProto& graph);
 
 // Adds node 0 to the empty `graph`.
-Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize input_size, ChannelAxis channels, Graph& graph);
+Result<TensorValue> import_input(const onnx::ValueInfoProto& input, InputSize input_size, ChannelAxis channels,
+                                 Graph& graph);
 
 }  // namespace twinfer::compiler

@@ -66,8 +66,8 @@ class MaskRewriter {
     return producer != nullptr ? producer->input(0) : name;
   }
 
-  // Matches Where(IsNaN(p), constant, p), with which PyTorch follows an attention's Softmax p. That has no NaN, since its
-  // logits are finite.
+  // Matches Where(IsNaN(p), constant, p), with which PyTorch follows an attention's Softmax p. That has no NaN, since
+  // its logits are finite.
   bool is_guard_of_softmax(const onnx::NodeProto& node) const {
     return node.op_type() == "Where" && node.input_size() == 3 && find_producer(node.input(2), "Softmax") != nullptr &&
            find_producer(node.input(0), "IsNaN") != nullptr && skip_producer(node.input(0), "IsNaN") == node.input(2);

@@ -99,8 +99,9 @@ Result<int64_t> round_coordinate(const std::string& mode, double coordinate) {
 }
 
 Result<double> compute_resized_side(const OnnxNode& node, int64_t size, double factor) {
-  const double output_size = has_resize_sizes(node) ? std::rint(static_cast<double>(size) / factor)
-                                                    : std::floor(static_cast<float>(1 / factor) * static_cast<float>(size));
+  const double output_size = has_resize_sizes(node)
+                                 ? std::rint(static_cast<double>(size) / factor)
+                                 : std::floor(static_cast<float>(1 / factor) * static_cast<float>(size));
   if (!(output_size >= 1 && output_size <= model::kMaxSideLength)) {
     return make_model_error("the output would have a side of {:g}, expected 1 to {}", output_size,
                             model::kMaxSideLength);
@@ -120,8 +121,9 @@ Result<ConstantValue> resize_constant(const OnnxNode& node, const ConstantValue&
   const int64_t size = input.dimensions[axis];
   TWINFER_ASSIGN_OR_RETURN(const double output_size, compute_resized_side(node, size, factor));
   if ((mode != "linear" && mode != "cubic") || node.opset < 11 || node.get_integer("antialias", 0) != 0 ||
-      node.get_integer("exclude_outside", 0) != 0 || node.get_string("keep_aspect_ratio_policy", "stretch") != "stretch" ||
-      !is_floating_point(input.element_type) || input.elements.empty() || output_size == static_cast<double>(size)) {
+      node.get_integer("exclude_outside", 0) != 0 ||
+      node.get_string("keep_aspect_ratio_policy", "stretch") != "stretch" || !is_floating_point(input.element_type) ||
+      input.elements.empty() || output_size == static_cast<double>(size)) {
     return make_model_error(
         "it resizes a constant, such as position embeddings, but not plainly with mode 'linear' or 'cubic'; "
         "interpolate them before the export");
@@ -134,7 +136,9 @@ Result<ConstantValue> resize_constant(const OnnxNode& node, const ConstantValue&
   const int64_t outer_count = std::ssize(input.elements) / (size * stride);
   const std::string coordinates = node.get_string("coordinate_transformation_mode", "half_pixel");
   for (int64_t index = 0; index < count; ++index) {
-    TWINFER_ASSIGN_OR_RETURN(const double position, compute_coordinate<double>(coordinates, static_cast<double>(index), 1 / factor, static_cast<double>(size), output_size));
+    TWINFER_ASSIGN_OR_RETURN(const double position,
+                             compute_coordinate<double>(coordinates, static_cast<double>(index), 1 / factor,
+                                                        static_cast<double>(size), output_size));
     for (const int64_t tap : create_sequence(static_cast<int64_t>(std::floor(position)) - 1, 4)) {
       const double distance = std::abs(position - static_cast<double>(tap));
       const double weight = mode == "linear" ? std::max(1 - distance, 0.0)

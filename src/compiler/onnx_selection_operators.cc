@@ -96,7 +96,8 @@ AxisMap create_repetition_map(int64_t size, int64_t factor) {
 // The lowest digit of the rows or the columns, if it directly precedes the dimension `axis` of size 1. Repeating that
 // dimension then upsamples them. In a tensor with one channel and at most four dimensions, it holds that channel.
 std::optional<Axis> find_repeated_axis(const std::vector<Axes>& groups, size_t axis, const ring::Shape& shape) {
-  if (axis == 0 || !groups[axis].empty() || groups[axis - 1].empty() || (shape.channel_count == 1 && groups.size() <= 4)) {
+  if (axis == 0 || !groups[axis].empty() || groups[axis - 1].empty() ||
+      (shape.channel_count == 1 && groups.size() <= 4)) {
     return std::nullopt;
   }
   const Axis& previous = groups[axis - 1].back();
@@ -109,7 +110,8 @@ Result<TensorValue> repeat_positions(const OnnxNode& node, Graph& graph, const T
   const ring::Shape& shape = graph.nodes[tensor.node].shape;
   const int64_t size = is_row ? shape.height : shape.width;
   if (size * factor > model::kMaxSideLength) {
-    return make_model_error("the output would have a side of {}, expected 1 to {}", size * factor, model::kMaxSideLength);
+    return make_model_error("the output would have a side of {}, expected 1 to {}", size * factor,
+                            model::kMaxSideLength);
   }
   const AxisKind part_kind = is_row ? AxisKind::kRowPart : AxisKind::kColumnPart;
   for (Axes& group : groups) {
@@ -136,7 +138,8 @@ Result<TensorValue> select_from_tensor(const OnnxNode& node, Graph& graph, const
     return select_channel_part(node, graph, tensor, std::move(groups), axis, indices);
   }
   if (const std::optional<Axis> repeated = find_repeated_axis(groups, axis, graph.nodes[tensor.node].shape)) {
-    return repeat_positions(node, graph, tensor, std::move(groups), axis, repeated->get_whole_kind(), std::ssize(indices));
+    return repeat_positions(node, graph, tensor, std::move(groups), axis, repeated->get_whole_kind(),
+                            std::ssize(indices));
   }
   if (holds_channels(groups[axis], graph.nodes[tensor.node].shape)) {
     TWINFER_ASSIGN_OR_RETURN(const TensorValue result, select_channels(node, graph, tensor, indices));

@@ -45,7 +45,11 @@ class SensitivityMeter {
     for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
       const GraphNode& node = graph.nodes[index];
       if (index == 0 || node.has_own_scale() || (node.is_linear() && roots_[index] == index)) {
-        result_.squared_gradients[index].setZero(static_cast<Index>(inputs.count), node.shape.channel_count);
+        // A grouped tensor has one range, and as many channels as a group has elements.
+        const bool is_grouped = index + 1 < graph.nodes.size() && graph.nodes[index + 1].is_reversed &&
+                                graph.nodes[index + 1].inputs[0] == index;
+        result_.squared_gradients[index].setZero(static_cast<Index>(inputs.count),
+                                                 is_grouped ? 1 : node.shape.channel_count);
       }
       if (node.kind == NodeKind::kThreshold) {
         result_.thresholds.try_emplace(index, node.shape.channel_count, inputs.count);
@@ -105,7 +109,9 @@ class SensitivityMeter {
     propagate_gradients(
         graph_, tensors, result_.scores[scan].direction, kInactiveSlopes,
         [&](NodeIndex index, const Matrix& gradient) {
-          if (DoubleMatrix& sums = result_.squared_gradients[index]; sums.size() > 0) {
+          if (DoubleMatrix& sums = result_.squared_gradients[index]; sums.size() > 0 && sums.cols() < gradient.cols()) {
+            sums(static_cast<Index>(scan), 0) += gradient.cast<double>().squaredNorm();
+          } else if (sums.size() > 0) {
             for (const auto& row : gradient.rowwise()) {
               sums.row(static_cast<Index>(scan)) += row.cast<double>().cwiseAbs2();
             }

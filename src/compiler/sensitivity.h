@@ -17,7 +17,8 @@ inline constexpr Eigen::Index kMaxHessianBlockSize = 4608;
 struct Sensitivity {
   std::vector<ScoreSample> scores;  // One per scan.
   // For the input, each node with its own scale and each output, indexed by node: the squared gradients by its
-  // accumulator, summed over the positions. One row per scan, and one column per channel.
+  // accumulator, summed over the positions. One row per scan, and one column per channel, or one for all of a grouped
+  // tensor.
   std::vector<DoubleMatrix> squared_gradients;
   std::map<NodeIndex, WeightHessian> hessians;     // Of the convolutions.
   std::map<NodeIndex, SplineSensitivity> splines;  // Of the functions.

@@ -31,6 +31,7 @@ constexpr size_t kHeldOutCopyCount = 3;
 constexpr size_t kValidationPeriod = 4;
 constexpr size_t kMaxValidationScanCount = 96;
 constexpr size_t kMaxHessianScanCount = 384;
+constexpr size_t kMaxOutlierSampleCount = 256;
 // The smallest assumed ratio of the real errors to the first-order prediction.
 constexpr double kMinErrorFactor = 1.2;
 // An error of more standard deviations among the validation scans shows that the tails are heavier than Gaussian.
@@ -38,7 +39,8 @@ constexpr double kMaxDeviationCount = 3.5;
 constexpr int kMaxAllocationCount = 6;
 constexpr int kMaxGuardBits = 4;
 constexpr double kMinErrorFactorStep = 1.05;
-// After a held-out scan missed the tolerance, with or without clamping.
+// After a held-out scan missed the tolerance, with or without clamping. As many follow from the first accurate model
+// on.
 constexpr int kMaxAttemptCount = 4;
 constexpr double kRangeFactorStep = 2;
 constexpr double kErrorFactorStep = 1.3;
@@ -98,19 +100,23 @@ class Tuner {
     const std::vector<Sample> samples = create_samples(imported, create_onnx_input, scans.get_count(),
                                                        [&](size_t index) { return scans.create_scan(index); });
     std::optional<Compilation> accurate;  // It is kept if no wider ranges give every held-out image a score.
-    for (int attempt = 1;; ++attempt) {
+    for (int attempt = 1, last_attempt = kMaxAttemptCount;; ++attempt) {
       Result<TunedModel> result = tune_with_fallback();
       if (!result.is_ok() && accurate) {
         return std::move(*accurate);
       }
       TWINFER_ASSIGN_OR_RETURN(TunedModel tuned, std::move(result));
       options_.report_progress("Checking held-out images", 0, samples.size());
-      TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_scored_errors(tuned.model, samples));
+      TWINFER_ASSIGN_OR_RETURN(auto errors, measure_scored_errors(tuned.model, samples));
+      TWINFER_ASSIGN_OR_RETURN(const auto outlier_errors,
+                               measure_scored_errors(tuned.model, create_outlier_samples(imported)));
+      errors.insert(errors.end(), outlier_errors.begin(), outlier_errors.end());
       const ScanError& worst = *std::ranges::max_element(errors, {}, &ScanError::score_error);
       const MapMisses misses = find_worst_map(errors);
       const bool has_precise_scores = worst.score_error <= tolerance_;
       const bool is_accurate = has_precise_scores && misses.rate <= kMaxMissRate;
       if (is_accurate) {
+        last_attempt = accurate ? last_attempt : attempt + kMaxAttemptCount - 1;
         TWINFER_ASSIGN_OR_RETURN(const size_t out_of_range_count,
                                  count_out_of_range_images(graph_, tuned.model, scans_.originals));
         accurate = Compilation{std::move(tuned.model),
@@ -121,10 +127,10 @@ class Tuner {
                                 .held_out = summarize_errors(std::span(errors).first(image_count)),
                                 .perturbed = summarize_errors(std::span(errors).subspan(image_count))}};
       }
-      if (accurate && (accurate->accuracy.held_out.clamped_scan_count == 0 || attempt == kMaxAttemptCount)) {
+      if (accurate && (accurate->accuracy.held_out.clamped_scan_count == 0 || attempt == last_attempt)) {
         return std::move(*accurate);
       }
-      if (attempt == kMaxAttemptCount && has_precise_scores) {
+      if (attempt == last_attempt && has_precise_scores) {
         return make_error(
             ErrorCode::kFailedPrecondition,
             "on {} held-out images and their perturbed copies, {:.2g}% of the cells of heat map '{}' are off "
@@ -133,7 +139,7 @@ class Tuner {
             image_count, 100 * misses.rate, graph_.outputs[graph_.get_score_outputs().size() + misses.map_index].name,
             kHeatMapTolerance);
       }
-      if (attempt == kMaxAttemptCount) {
+      if (attempt == last_attempt) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the largest score error on {} held-out images and their perturbed copies is {:.3g}, above "
                           "the tolerance {}; {} of the {} scans are out of range. Calibrate on more images that "
@@ -159,6 +165,12 @@ class Tuner {
       sample.float_logits = collect_logits(graph, evaluate_graph(graph, create_input(manifest_, sample.pixels)));
     });
     return samples;
+  }
+
+  // The outliers that stay in range are the most sensitive scans that get a score, and few images have one.
+  std::vector<Sample> create_outlier_samples(const Graph& imported) const {
+    return create_samples(imported, create_onnx_input, std::min(outlier_indices_.size(), kMaxOutlierSampleCount),
+                          [&](size_t index) { return scans_.create_scan(outlier_indices_[index]); });
   }
 
   Result<TunedModel> tune_with_fallback() {
@@ -236,6 +248,9 @@ class Tuner {
     TWINFER_ASSIGN_OR_RETURN(Calibration calibration,
                              calibrate_ranges(graph_, list_inputs("Measuring ranges", indices), range_factor_,
                                               {scans_.originals.size(), max_peak_ratio_}));
+    outlier_indices_.clear();
+    std::ranges::copy_if(indices, std::back_inserter(outlier_indices_),
+                         [&](size_t index) { return calibration.scan_classes[index] == ScanClass::kOutlierInRange; });
     Ranges& ranges = calibration.ranges;
     const CalibrationInputs inputs =
         list_inputs("Measuring gradients", select_gradient_scans(calibration.scan_classes));
@@ -401,7 +416,8 @@ class Tuner {
   std::vector<Sample> all_validation_samples_;
   std::vector<Sample> validation_samples_;  // Those that are in range. The first are no outliers.
   size_t calibrated_sample_count_ = 0;
-  double max_peak_ratio_ = INFINITY;  // See OutlierLimit.
+  std::vector<size_t> outlier_indices_;  // Of the `scans_` of the class kOutlierInRange.
+  double max_peak_ratio_ = INFINITY;     // See OutlierLimit.
   std::mutex progress_mutex_;
   size_t started_scan_count_ = 0;
   bool has_requantized_pools_ = false;

@@ -58,5 +58,16 @@ TEST(ResultPolicyTest, AMapWithoutAFloorIsWithheldUnlessItCannotBeNearlyEmpty) {
   }
 }
 
+TEST(ResultPolicyTest, WithholdsAMapThatMayBeInverted) {
+  for (const std::vector<double>& floors : {std::vector<double>(), {1, 1}}) {
+    Manifest manifest = create_map_manifest("logits/map", OutputActivation::kNone, floors);
+    manifest.outputs[0].activation = OutputActivation::kSigmoid;
+    manifest.outputs[0].score_functions = {{{}, {ScalarOperation::kNegate, {0}}}};
+    const nlohmann::ordered_json result = describe_maps(manifest, 500, 500);
+    EXPECT_EQ(result["heat_maps"].size(), floors.size());
+    EXPECT_EQ(result.contains("notice"), floors.empty());
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::model
