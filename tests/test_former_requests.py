@@ -22,7 +22,7 @@ from spool_operations import deliver_reports, refuse_all_reports, store_scan
 from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 from test_release_data import SCAN
-from test_spool_format3 import prepare_gateway
+from test_spool_format3 import UNCHECKED_NOTICE, prepare_gateway
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/former_requests"
 LATIN_HEADERS = {"Idempotency-Key": "latin", "Patient-ID": "M\xdcLLER1"}
@@ -69,6 +69,19 @@ def test_latin_patient_id_of_0_2_0_has_its_replay_overlay_and_erasure(start_gate
     assert gateway.send_request(f"{path}/overlay", encode_dataset(LATIN_SCAN)).status == 200
     run_command(gateway, "erase", patient_id="B\xc4R1")
     assert gateway.send_request(path).status == 404
+
+
+@pytest.mark.parametrize(
+    "is_resent",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stored input"))],
+)
+def test_report_of_0_2_0_has_a_range_check(start_gateway, is_resent):
+    gateway, scan = start_gateway("0.2.0"), MISFILED_SCANS[0]
+    gateway.store_scans([scan] if is_resent else [])
+    gateway.pacs.select_status = lambda _: SUCCESS
+    gateway.send_request("/v1/reports/release", method="POST")
+    report = gateway.pacs.wait_for_report(scan)
+    assert not any(UNCHECKED_NOTICE in str(element.value) for element in report.iterall() if element.VR == "UT")
 
 
 def test_study_that_spans_the_upgrade_has_one_patient(start_gateway):

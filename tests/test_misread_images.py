@@ -62,6 +62,15 @@ def test_window_and_rescale_of_functional_groups_are_applied(model, write_scan, 
     assert_picture(model, write_scan(samples, 12, **{sequence: [groups]}), expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="JPEG has no checksum")
+def test_damaged_but_valid_jpeg_file_is_refused(model, tmp_path):
+    Image.fromarray(GRAY).save(path := tmp_path / "scan.jpg")
+    contents = bytearray(path.read_bytes())
+    contents[contents.index(b"\xff\xdb") + 5] ^= 4  # The quantisation step of each block's mean.
+    path.write_bytes(contents)
+    assert model.classify_scan(path)["status"] == "failed"
+
+
 @pytest.mark.parametrize(("minimum", "maximum", "data_type"), [(0, 16383, np.uint16), (-8192, 8191, np.int16)])
 def test_lossy_frame_above_bits_stored_is_refused(model, write_scan, minimum, maximum, data_type):
     samples = scale_brightness(minimum, maximum, data_type)

@@ -11,4 +11,4 @@
 **Not changed.** A display shutter and a PNG's gamma stay ignored. The input must equal the vendor's training pipeline, and pydicom, Pillow and OpenCV apply
 neither. Damage that leaves a valid JPEG stream cannot be detected: the result is the exact encoding of another picture, and the format has no checksum.
 
-**Test.** `test_window_and_rescale_of_functional_groups_are_applied`.
+**Tests.** `test_window_and_rescale_of_functional_groups_are_applied`. `test_damaged_but_valid_jpeg_file_is_refused` is an expected failure.

@@ -80,7 +80,10 @@ bool can_serve_resend(const RelatedRecord& record, const SubmissionEvent& submis
   }
   const bool has_report =
       !record.is_report_lost && (is_undelivered(record.report_state) || record.report_state == ReportState::kDelivered);
-  return RequestState(record.stored->state()) != RequestState::kFailed && !record.stored->is_withdrawn() &&
+  // A result of a release before 0.3.0 may be out of range. An idempotency key still returns its first result.
+  const bool needs_range_check = RequestState(record.stored->state()) == RequestState::kSucceeded &&
+                                 !record.stored->has_is_out_of_range() && !submission.key.instance_digest.empty();
+  return RequestState(record.stored->state()) != RequestState::kFailed && !record.stored->is_withdrawn() && !needs_range_check &&
          ((has_report && missing_destinations.empty()) || !submission.needs_report);
 }
 
