@@ -29,7 +29,7 @@ struct CompareOptions {
 
 struct TestSet {
   std::vector<std::filesystem::path> paths;
-  std::vector<std::vector<double>> truths;  // For each scan, 0 or 1 per label. Empty without --truth.
+  std::vector<std::vector<double>> truths;    // For each scan, 0 or 1 per label. Empty without --truth.
   std::vector<std::string> unlabelled_paths;  // The files of the directory that --truth omits.
 };
 

@@ -129,7 +129,8 @@ class ScoreTableReader {
     for (size_t index = 0; index < labels_.size(); ++index) {
       indices.push_back(std::to_string(index));
     }
-    const bool ignores_names = kind_ == ScoreKind::kUnnamedPrediction || (kind_ != ScoreKind::kTruth && labels_.size() == 1);
+    const bool ignores_names =
+        kind_ == ScoreKind::kUnnamedPrediction || (kind_ != ScoreKind::kTruth && labels_.size() == 1);
     for (size_t index = 0; index < named_index; ++index) {
       const CsvRow& row = rows_[index];
       if (const auto columns = find_label_columns(row, indices);
@@ -180,7 +181,8 @@ class ScoreTableReader {
   // A number that names an image may be a row index, and a second path may be a prior image's or a mask's.
   Status check_name_is_unambiguous(const CsvRow& row, const fs::path& path) const {
     for (size_t column = 0; column < row.size() && (allows_numeric_names_ || kind_ == ScoreKind::kTruth); ++column) {
-      const std::vector<ImageMatch> matches = column == name_column_ ? std::vector<ImageMatch>() : find_images(row, column);
+      const std::vector<ImageMatch> matches =
+          column == name_column_ ? std::vector<ImageMatch>() : find_images(row, column);
       const auto is_same_file = [&](const ImageMatch& match) {
         std::error_code ignored;
         return fs::equivalent(match.path, path, ignored);
@@ -212,7 +214,8 @@ class ScoreTableReader {
       const std::optional<CsvNumber> number = parse_value(cell);
       if (kind_ == ScoreKind::kTruth && !(number && (number->value == 0 || number->value == 1))) {
         return make_model_error(
-            "image '{}' has '{}' for {}, expected only 0 and 1; replace each empty or uncertain value, or delete its row",
+            "image '{}' has '{}' for {}, expected only 0 and 1; replace each empty or uncertain value, or delete its "
+            "row",
             name, cell, labels_[scan.scores.size()]);
       }
       if (!number) {
@@ -287,7 +290,8 @@ Result<std::vector<std::vector<CsvRow>>> parse_candidate_tables(const std::strin
       tables.clear();
       max_label_count = label_count;
     }
-    if (label_count == max_label_count && std::ranges::any_of(*rows, [](const CsvRow& row) { return row.size() > 1; })) {
+    if (label_count == max_label_count &&
+        std::ranges::any_of(*rows, [](const CsvRow& row) { return row.size() > 1; })) {
       tables.push_back(*std::move(rows));
     }
   }

@@ -15,7 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 // Another extension may be the last component of a UID.
-std::string remove_image_extension(fs::path path) { return has_image_extension(path) ? path.replace_extension() : path; }
+std::string remove_image_extension(fs::path path) {
+  return has_image_extension(path) ? path.replace_extension() : path;
+}
 
 // The offset of each component of `path`.
 std::vector<size_t> list_component_offsets(const std::string& path) {
@@ -68,7 +70,8 @@ std::vector<ImageMatch> ImageFinder::find_images(const std::string& cell) const 
   if (matches.empty()) {
     return search_scans(name.lexically_normal());
   }
-  if (is_strict_ && std::ranges::none_of(matches, [&](const ImageMatch& match) { return is_listed_scan(match.path); })) {
+  if (is_strict_ &&
+      std::ranges::none_of(matches, [&](const ImageMatch& match) { return is_listed_scan(match.path); })) {
     std::ranges::copy_if(search_scans(name.lexically_normal()), std::back_inserter(matches),
                          [](const ImageMatch& match) { return match.ignored_parts == "*"; });
   }

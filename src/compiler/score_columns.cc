@@ -27,8 +27,8 @@ std::vector<size_t> list_label_columns(const CsvRow& row, const std::string& lab
   const std::string name = normalize_column_name(label);
   std::vector<size_t> columns;
   for (size_t column = 0; column < row.size(); ++column) {
-    if (row[column] == label || (!name.empty() && normalize_column_name(row[column]) == name &&
-                                 std::ranges::count(labels, row[column]) == 0)) {
+    if (row[column] == label ||
+        (!name.empty() && normalize_column_name(row[column]) == name && std::ranges::count(labels, row[column]) == 0)) {
       columns.push_back(column);
     }
   }

@@ -83,8 +83,8 @@ bool can_serve_resend(const RelatedRecord& record, const SubmissionEvent& submis
   // A result of a release before 0.3.0 may be out of range. An idempotency key still returns its first result.
   const bool needs_range_check = RequestState(record.stored->state()) == RequestState::kSucceeded &&
                                  !record.stored->has_is_out_of_range() && !submission.key.instance_digest.empty();
-  return RequestState(record.stored->state()) != RequestState::kFailed && !record.stored->is_withdrawn() && !needs_range_check &&
-         ((has_report && missing_destinations.empty()) || !submission.needs_report);
+  return RequestState(record.stored->state()) != RequestState::kFailed && !record.stored->is_withdrawn() &&
+         !needs_range_check && ((has_report && missing_destinations.empty()) || !submission.needs_report);
 }
 
 bool is_unfinished(const RelatedRecord& record) {
