@@ -6,7 +6,7 @@
 
 **Cause.** Each line was taken as a number.
 
-**Fix.** The file is read as one column: quotes, empty columns, a header, `="007"` and no-break spaces give the clean list's result. UTF-16, several
-columns, a number in exponent notation and an empty list are refused with that cause.
+**Fix.** The file is read as one column: quotes, empty columns, a header, `="007"` and no-break spaces give the clean list's result. Of a table, the column whose
+title names accession numbers is read. UTF-16, several columns without that title, a number in exponent notation and an empty list are refused with that cause.
 
 **Test.** `AccessionFileTest`.

@@ -125,9 +125,9 @@ class ScoreTableReader {
           "header with the labels {}",
           score_columns_.size(), rows_[named_index][name_column_], labels_.size(), fmt::join(labels_, ","));
     }
-    std::vector<std::string> indices;
+    std::vector<std::string> indices(labels_.size());
     for (size_t index = 0; index < labels_.size(); ++index) {
-      indices.push_back(std::to_string(index));
+      indices[index] = std::to_string(index);
     }
     const bool ignores_names =
         kind_ == ScoreKind::kUnnamedPrediction || (kind_ != ScoreKind::kTruth && labels_.size() == 1);

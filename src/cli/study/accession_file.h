@@ -8,7 +8,7 @@
 
 namespace twinfer::cli {
 
-// One column of UTF-8 text, whose cells may be quoted. Omits empty cells, and a header that has the word "accession".
+// One column of UTF-8 text, or the column of a table whose title has the word "accession". Cells may be quoted.
 Result<std::vector<std::string>> parse_accession_numbers(const std::string& text);
 
 }  // namespace twinfer::cli

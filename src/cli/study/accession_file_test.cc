@@ -27,5 +27,18 @@ TEST(AccessionFileTest, OtherListIsRefusedWithItsCause) {
   }
 }
 
+TEST(AccessionFileTest, ReadsTheNamedColumnOfATable) {
+  for (const char* text : {"Name,Accession Number,Date\r\n\"Doe, Jo\",007,1\r\n,,\r\nRoe,A2,2\r\n",
+                           "\tName\taccession_no\n0\tDoe, Jo\t'007\n1\tRoe\tA2"}) {
+    const auto numbers = parse_accession_numbers(text);
+    ASSERT_TRUE(numbers.is_ok()) << numbers.get_error().message;
+    EXPECT_EQ(*numbers, (std::vector<std::string>{"007", "A2"}));
+  }
+  for (const char* text :
+       {"Name,Accession\nDoe,\nRoe,A2", "Name,Accession\nDoe, Jo,A1", "Accession,Prior accession\nA1,A2"}) {
+    EXPECT_FALSE(parse_accession_numbers(text).is_ok()) << text;
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::cli
