@@ -7,8 +7,9 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 
-from conftest import wait_until
+from conftest import REPOSITORY, wait_until
 from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
 from harness.programs import DEFAULT_BINARY, Program
@@ -16,6 +17,18 @@ from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan
 from pydicom import Dataset, uid
 
 SKIPPED = 0xB006
+
+
+def read_guide_block(text):
+    """Returns the one shell block of docs/guides/spool.md that contains `text`."""
+    blocks = re.findall(r"(?s)```sh\n(.*?)```", (REPOSITORY / "docs/guides/spool.md").read_text())
+    (block,) = (block for block in blocks if text in block)
+    return block
+
+
+def run_shell(script, **variables):
+    environment = os.environ | {name: str(value) for name, value in variables.items()}
+    return subprocess.run(["bash", "-c", script], env=environment, stdout=subprocess.DEVNULL, check=False)
 
 
 def preload_library(gateway, name):

@@ -149,7 +149,7 @@ def failover_checker(twinfer_binary, start_cluster, tmp_path_factory):
         time.sleep(RECOVERY_TIMEOUT_S)
         run.start_node("gateway0")
         run.wait_for_lines("reports.jsonl", 8)
-        wait_until(lambda: run.is_node_ready("gateway0", fault_time_s))  # A gateway does not start without a primary.
+        wait_until(lambda: run.is_node_ready("gateway0", fault_time_s))  # A gateway listens only once it has a primary.
         primary.stop_server()
         start_time_s = time.time()
         time.sleep(3)

@@ -131,7 +131,7 @@ def test_the_spool_tests_pass_on_postgres(twinfer_binary, replicated_postgres):
         [
             twinfer_binary.parent / "gateway_test",
             "--gtest_filter=SpoolTest.*:HeldReportTest.*:OverlayStorageTest.*:SpoolFormatTest.*:RequestSearchTest.*"
-            ":DispatcherTest.*SharedSpool:Hl7CorrectionTest.*:DestinationQueueTest.*",
+            ":DispatcherTest.*SharedSpool:Hl7CorrectionTest.*:DestinationQueueTest.*:SpoolLimitsTest.*",
         ],
         env=environment,
         check=True,

@@ -1,4 +1,4 @@
-"""Spools that releases 0.2.0 and 0.2.1 wrote, on SQLite and PostgreSQL, for the cluster of data/release_0_1_0.
+"""Spools that releases 0.2.0 to 0.3.0 wrote, on SQLite and PostgreSQL, for the cluster of data/release_0_1_0.
 
 Run as a program with such a release's binary as its argument, this file writes data/spool_formatN.
 """
@@ -82,8 +82,13 @@ def assert_only_stored_results_are_unchecked(gateway, stored_results, new_result
     assert (has_notice["UNDELIVERED"], has_notice["PENDING"]) == (True, False)
 
 
+def list_expected_hold_causes(format_version):
+    """From format 5 on, the report of the patient HELD waits for the PACS to confirm its image, and has no hold."""
+    return ["restored_spool" if format_version >= 5 else "possible_correction", "restored_spool", "restored_spool"]
+
+
 @pytest.mark.parametrize("kind", ["sqlite", "postgres"])
-@pytest.mark.parametrize("format_version", [3, 4])
+@pytest.mark.parametrize("format_version", [3, 4, 5])
 def test_spool_of_an_earlier_format_keeps_everything(start_cluster, request, format_version, kind):
     url = request.getfixturevalue("replicated_postgres").create_database() if kind == "postgres" else None
     directory = DATA_DIRECTORY / f"spool_format{format_version}" / kind
@@ -100,11 +105,14 @@ def test_spool_of_an_earlier_format_keeps_everything(start_cluster, request, for
         assert all(outcome.items() >= old.items() for outcome, old in zip(outcomes[2:], old_requests[2:], strict=True))
         assert [select_result(outcome) for outcome in outcomes[:2]] == [select_result(old) for old in old_requests[3:]]
         assert [gateway.submit_scan(SCAN, key=key).json for key in ("pending", "ended")] == [outcomes[1], outcomes[4]]
-        assert list_hold_causes(gateway) == ["possible_correction", "restored_spool", "restored_spool"]
+        assert list_hold_causes(gateway) == list_expected_hold_causes(format_version)
         gateway.send_request("/v1/reports/release", method="POST")
         archive_queried_images(gateway, ["PENDING", "UNDELIVERED"])
-        assert deliver_reports(gateway) == ["PENDING", "UNDELIVERED"]
-        assert_only_stored_results_are_unchecked(gateway, outcomes[2:], outcomes[:2])
+        assert deliver_reports(gateway, deferred_count=int(format_version >= 5)) == ["PENDING", "UNDELIVERED"]
+        if format_version >= 5:
+            assert [outcome["is_out_of_range"] for outcome in outcomes] == [False] * 5
+        else:
+            assert_only_stored_results_are_unchecked(gateway, outcomes[2:], outcomes[:2])
 
 
 def write_spool(cluster, database_url, directory):

@@ -1,15 +1,18 @@
 """Which PostgreSQL servers a gateway relies on, and what it keeps while they cannot commit."""
 
 import contextlib
+import re
 import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from conftest import wait_until
 from harness.loopback import reserve_address
 from harness.postgres import RUN_OPTIONS, Postgres, query_database
-from test_shared_spool import hospital
+from spool_operations import read_guide_block, run_shell
+from test_shared_spool import WAITING_COMMITS, hospital
 
 __all__ = ["hospital"]
 
@@ -63,13 +66,14 @@ def test_commit_that_only_a_replica_with_the_standbys_name_acknowledges_is_not_c
     assert gateway.wait_for_result(request_id)["status"] == "succeeded"
 
 
-def test_restored_primary_confirms_no_scan_until_its_standby_is_rebuilt(hospital):
-    def create_base_backup(output_directory, *flags):
-        command = ["pg_basebackup", "--no-sync", "-D", output_directory, "-d", primary.url, "-c", "fast", *flags]
-        subprocess.run(command, check=True, **RUN_OPTIONS)
+def create_base_backup(primary, output_directory, *flags):
+    command = ["pg_basebackup", "--no-sync", "-D", output_directory, "-d", primary.url, "-c", "fast", *flags]
+    subprocess.run(command, check=True, **RUN_OPTIONS)
 
+
+def test_restored_primary_confirms_no_scan_until_its_standby_is_rebuilt(hospital):
     primary, gateway, scan = hospital.primary, hospital.gateways[0], hospital.scans[0]
-    create_base_backup(backup_directory := primary.data_directory.with_name("backup"))
+    create_base_backup(primary, backup_directory := primary.data_directory.with_name("backup"))
     query_database(primary.url, "CREATE TABLE lost AS SELECT generate_series(1, 100000)")  # Within one WAL segment.
     primary.stop_server()
     shutil.rmtree(primary.data_directory)
@@ -85,7 +89,7 @@ def test_restored_primary_confirms_no_scan_until_its_standby_is_rebuilt(hospital
     wait_until(is_refused_for_standby, 60)
     primary.standby.stop_server()
     shutil.rmtree(primary.standby.data_directory)
-    create_base_backup(primary.standby.data_directory, "--write-recovery-conf")
+    create_base_backup(primary, primary.standby.data_directory, "--write-recovery-conf")
     primary.standby.start_server()
     request_id = wait_until(lambda: gateway.submit_scan(scan).json.get("request_id"), 60)
     primary.stop_server()
@@ -120,16 +124,77 @@ def test_second_replication_client_needs_no_replay_by_a_verified_standby(hospita
             archiver.kill()
 
 
-def test_wal_archiver_raises_the_alert_if_the_url_names_no_standby(hospital, tmp_path):
-    config_file = hospital.gateways[0].config_file
+def test_gateway_confirms_nothing_if_the_url_names_no_synchronous_standby(hospital, tmp_path):
+    primary, gateway = hospital.primary, hospital.gateways[0]
     hospital.cluster.kill_node("gateway0")
-    config_file.write_text(config_file.read_text().replace(f",{hospital.primary.standby.address}", ""))
+    gateway.config_file.write_text(gateway.config_file.read_text().replace(f",{primary.standby.address}", ""))
+    primary.set_standby_names("")
     hospital.cluster.restart_node("gateway0")
-    assert hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 0
-    with replace_standby_with_archiver(hospital.primary, tmp_path / "archive"):
-        wait_until(lambda: hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 1)
-    hospital.primary.standby.start_server()
-    wait_until(lambda: hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 0)
+    assert hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 1
+    primary.set_standby_names("*")
+    with replace_standby_with_archiver(primary, tmp_path / "archive"):
+        refusals = [gateway.submit_scan(hospital.scans[0]) for _ in range(3)]
+        assert [refusal.status for refusal in refusals] == [503] * 3
+        wait_until(lambda: "the URL has only one host" in gateway.submit_scan(hospital.scans[0]).json["error"])
+
+
+def test_former_standby_cannot_follow_a_primary_that_is_restored_as_documented(hospital):
+    primary, gateway = hospital.primary, hospital.gateways[0]
+    create_base_backup(primary, backup_directory := primary.data_directory.with_name("backup"))
+    assert gateway.submit_scan(hospital.scans[0]).status == 202
+    primary.stop_server()
+    primary.standby.stop_server()
+    shutil.rmtree(primary.data_directory)
+    backup_directory.rename(primary.data_directory)
+    stubs = 'pg_conftool() { echo "$2 = $3" >>"$DATA/postgresql.conf"; }; runuser() { "${@:4}"; }'
+    block = read_guide_block("recovery.signal").replace("/var/lib/postgresql/15/main", "$DATA")
+    assert run_shell(f"{stubs}\n{block}", DATA=primary.data_directory).returncode == 0
+    primary.start_server()
+    wait_until(lambda: query_database(primary.url, "SELECT pg_is_in_recovery()") == "f")
+    primary.standby.start_server()
+    wait_until(lambda: "forked off current database system timeline" in primary.standby.log_file.read_text(), 60)
+    assert gateway.submit_scan(hospital.scans[0]).status == 503
+    assert query_database(primary.url, "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'") == "0"
+
+
+def set_upstream(standby, url):
+    query_database(standby.url, f"ALTER SYSTEM SET primary_conninfo = '{url}'")
+    query_database(standby.url, "SELECT pg_reload_conf()")
+
+
+def test_two_standbys_keep_every_confirmed_scan_on_two_machines_through_successive_losses(hospital):
+    def confirm_scans():
+        return [wait_until(lambda: gateway.submit_scan(hospital.scans[0]).json.get("request_id"), 60) for _ in range(3)]
+
+    primary, first, gateway = hospital.primary, hospital.primary.standby, hospital.gateways[0]
+    with reserve_address() as address, contextlib.ExitStack() as stack:
+        second = Postgres(primary.data_directory.parent, "second", address)
+        stack.callback(second.stop_server)
+        create_base_backup(primary, second.data_directory, "--write-recovery-conf")
+        second.start_server()
+        for server in (primary, first, second):
+            query_database(server.url, "ALTER SYSTEM SET wal_retrieve_retry_interval = '200ms'")
+            server.set_standby_names("ANY 1 (walreceiver)")
+        hospital.cluster.stop_nodes(["gateway0", "gateway1"], signal.SIGKILL)
+        gateway.config_file.write_text(
+            gateway.config_file.read_text().replace(first.address, f"{first.address},{address}")
+        )
+        hospital.cluster.restart_node("gateway0")
+        request_ids = confirm_scans()
+        set_upstream(first, "")  # It still answers queries.
+        wait_until(lambda: query_database(primary.url, "SELECT count(*) FROM pg_stat_replication") == "1")
+        request_ids += confirm_scans()
+
+        primary.stop_server()
+        set_upstream(first, second.url)
+        set_upstream(second, first.url)
+        position_query = re.findall(r'"(SELECT .*)"', read_guide_block("$OTHER"))[-1]
+        max((first, second), key=lambda server: int(query_database(server.url, position_query))).run_program(
+            "pg_ctl", "promote"
+        )
+        request_ids += confirm_scans()
+        assert {gateway.wait_for_result(request_id)["status"] for request_id in request_ids} == {"succeeded"}
+        assert hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 0
 
 
 def test_gateway_starts_although_the_former_primary_accepts_connections(hospital):
@@ -170,3 +235,50 @@ def test_results_that_arrive_during_a_database_outage_are_stored_after_it(hospit
     wait_until(lambda: gateway.send_request("/v2/health/ready").status == 200, 60)
     assert {gateway.wait_for_result(request_id)["status"] for request_id in request_ids} == {"succeeded"}
     assert count_evaluations() <= len(request_ids)
+
+
+def test_starting_gateway_waits_for_its_database_until_it_is_terminated(hospital, tmp_path):
+    gateway, log_file = hospital.gateways[0], tmp_path / "gateway.log"
+    hospital.cluster.kill_node("gateway0")
+    command = [hospital.cluster.program.binary, "gateway", "--config", gateway.config_file]
+    hospital.primary.stop_server()
+    for is_terminated in (True, False):
+        with log_file.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+            try:
+                wait_until(lambda: log_file.read_text().count("no PostgreSQL primary is reachable") >= 2, 30)
+                if is_terminated:
+                    process.terminate()
+                    assert process.wait(30) == 1
+                else:
+                    hospital.primary.start_server()
+                    wait_until(lambda: "listening at" in log_file.read_text(), 60)
+                    wait_until(lambda: gateway.submit_scan(hospital.scans[0]).status == 202, 60)
+            finally:
+                process.kill()
+
+
+def test_sessions_that_wait_for_a_lost_standby_end_after_their_gateway_has_left_them(hospital):
+    def list_waiting_readers():
+        query = f"SELECT pid {WAITING_COMMITS} AND pid NOT IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory')"
+        assert hospital.gateways[0].send_request(f"/v1/requests/{'0' * 32}").status == 503
+        return set(query_database(hospital.primary.url, query).split())
+
+    hospital.primary.standby.stop_server()
+    first_pids = wait_until(list_waiting_readers, 60)
+    wait_until(lambda: not first_pids & list_waiting_readers(), 60)
+
+
+def test_new_connection_ends_no_long_transaction_that_makes_progress(hospital):
+    hospital.cluster.stop_nodes(["gateway0", "gateway1"], signal.SIGKILL)
+    command = ["psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", hospital.database_url]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as session:
+        print(f"BEGIN; SELECT pg_advisory_xact_lock({int.from_bytes(b'TWIN')});", file=session.stdin, flush=True)
+        with ThreadPoolExecutor(1) as pool:
+            start = pool.submit(hospital.cluster.restart_node, "gateway0")
+            for _ in range(160):  # Outlasts two of the gateway's lock timeouts.
+                print("SELECT 1;", file=session.stdin, flush=True)
+                time.sleep(0.05)
+            session.communicate("COMMIT;")
+            assert session.returncode == 0
+            start.result()
+    assert hospital.gateways[0].submit_scan(hospital.scans[0]).status == 202

@@ -82,7 +82,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextli
     pacs = stack.enter_context(start_pacs())
     settings = [*describe_pacs(pacs), f'dicom.backfill_ae_titles=["{ARCHIVE_TITLE}"]']
     if options.spool == "postgresql":
-        settings.append(f"database_url={stack.enter_context(start_postgres(has_standby=True)).url}")
+        settings.append(f"database_url={stack.enter_context(start_postgres(has_standby=True)).create_database()}")
     cluster = stack.enter_context(
         start_gateway(options.binary, directory, options.gateway_cores, settings, options.pair_rate)
     )

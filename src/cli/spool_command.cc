@@ -23,7 +23,7 @@ Status move_spool(const gateway::GatewayConfig& config) {
                summary.conflict_count);
   }
   if (summary.damaged_count > 0) {
-    return make_error(ErrorCode::kDataLoss, "{} damaged requests or exclusions could not be moved",
+    return make_error(ErrorCode::kDataLoss, "{} damaged requests, exclusions or documents could not be moved",
                       summary.damaged_count);
   }
   return {};

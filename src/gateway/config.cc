@@ -137,6 +137,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   GatewayConfig gateway{config::read_node_keys(table, identity::Role::kHospital)};
   read_spool_keys(table, gateway.spool);
   read_tombstone_key(table, path, gateway.spool);
+  gateway.spool.running_limit_bytes = gateway.node.memory_limit_bytes / 2;
   gateway.spool.gateway_name = gateway.node.identity.name;
   if (table.has_key("default_model")) {
     gateway.default_model = table.read_name("default_model");

@@ -8,6 +8,7 @@
 #include "gateway/recovery/spool_transfer.h"
 #include "gateway/spool/lost_requests.h"
 #include "gateway/spool/tombstone_path.h"
+#include "gateway/startup_retry.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -40,15 +41,24 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
                                                         config::ClusterOwner& cluster_owner,
                                                         prometheus::Registry& metrics) {
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
-  TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
-  TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
-  TWINFER_RETURN_IF_ERROR(check_tombstone_path(*spool));
-  TWINFER_RETURN_IF_ERROR(
-      open_tombstone_file(spool->get_database(), config.spool.tombstone_file, config.service.access_log_file));
-  TWINFER_ASSIGN_OR_RETURN(auto request_log, RequestLog::open_file(get_request_log_path(config.spool.tombstone_file),
-                                                                   config.spool.retention));
-  TWINFER_RETURN_IF_ERROR(apply_request_log(spool->get_database(), *request_log));
-  TWINFER_ASSIGN_OR_RETURN(const SpoolUsage usage, spool->run_maintenance());
+  std::shared_ptr<Spool> spool;
+  std::unique_ptr<RequestLog> request_log;
+  SpoolUsage usage;
+  const auto open_storage = [&]() -> Status {
+    request_log.reset();
+    spool.reset();
+    TWINFER_ASSIGN_OR_RETURN(spool, Spool::open_spool(config.spool));
+    TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
+    TWINFER_RETURN_IF_ERROR(check_tombstone_path(*spool));
+    TWINFER_RETURN_IF_ERROR(
+        open_tombstone_file(spool->get_database(), config.spool.tombstone_file, config.service.access_log_file));
+    TWINFER_ASSIGN_OR_RETURN(
+        request_log, RequestLog::open_file(get_request_log_path(config.spool.tombstone_file), config.spool.retention));
+    TWINFER_RETURN_IF_ERROR(apply_request_log(spool->get_database(), *request_log));
+    TWINFER_ASSIGN_OR_RETURN(usage, spool->run_maintenance(/*deletes_expired=*/false));
+    return {};
+  };
+  TWINFER_RETURN_IF_ERROR(config.spool.database_url.empty() ? open_storage() : retry_until_available(open_storage));
   if (spool->is_shared() && !usage.is_replicated) {
     spdlog::warn("the database has no synchronous standby, so confirmed scans are lost with its machine");
   }
@@ -151,6 +161,7 @@ Status Gateway::check_readiness() const {
     return add_context(health.get_error(), "the spool fails");
   }
   TWINFER_RETURN_IF_ERROR(request_log_->get_health());
+  TWINFER_RETURN_IF_ERROR(service_.get_dispatcher().check_progress());
   const client::PairPool& pool = client_->get_pair_pool();
   Status readiness = pool.describe_unavailability();
   for (const client::PairChannel* channel : pool.get_channels()) {

@@ -41,23 +41,27 @@ constexpr const char* kSessionSettings[][2] = {{"synchronous_commit", "on"},
                                                {"backend_flush_after", "256kB"},
                                                {"jit", "off"}};
 
-// idle_in_transaction_session_timeout misses a client that stalls in the middle of a message.
+// idle_in_transaction_session_timeout misses a client that stalls in the middle of a message. Each statement sets
+// state_change, so a long transaction that makes progress continues.
 constexpr const char* kEndStalledSession =
     "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) "
     "WHERE locktype = 'advisory' AND CAST(objid AS BIGINT) = ?1 AND granted AND datname = current_database() "
-    "AND wait_event_type = 'Client' AND xact_start < clock_timestamp() - interval '2.5 s'";
+    "AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '2.5 s'";
+// A backend that waits for the standby outlives its client's kResponseTimeoutMs. One with the exclusive lock stays,
+// so that no further write commits on the primary alone.
+constexpr const char* kEndAbandonedSessions =
+    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = current_user "
+    "AND datname = current_database() AND application_name = current_setting('application_name') "
+    "AND state_change < clock_timestamp() - interval '4 s' AND pid NOT IN (SELECT pid FROM pg_locks "
+    "WHERE locktype = 'advisory' AND classid = 0 AND CAST(objid AS BIGINT) = ?1 AND mode = 'ExclusiveLock' AND "
+    "granted)";
 
-// An unprivileged role sees only the names and the process ids of the replication clients.
+// An unprivileged role sees only the process ids of the replication clients.
 constexpr const char* kSoleClientQuery = "SELECT min(pid) FROM pg_stat_replication HAVING count(*) = 1";
-// Returns whether commits wait for a replication client, whether exactly one matches and has a standby's name, and the
-// log's end. A standby's name is its cluster_name, or else "walreceiver".
+// Returns whether commits wait for a replication client, and the log's end.
 constexpr const char* kReplicationQuery =
-    "SELECT names <> '', (SELECT count(*) = 1 AND bool_and(application_name IN ('walreceiver', "
-    "nullif(current_setting('cluster_name'), ''))) FROM pg_stat_replication "
-    "WHERE strpos(names, '*') > 0 OR strpos(names, lower(application_name)) > 0), "
-    "CAST(pg_current_wal_flush_lsn() - '0/0' AS BIGINT) "
-    "FROM lower(current_setting('synchronous_standby_names')) AS names";
-enum ReplicationColumn { kIsSynchronous, kIsStandbyOnlyCandidate, kLogPosition };
+    "SELECT current_setting('synchronous_standby_names') <> '', CAST(pg_current_wal_flush_lsn() - '0/0' AS BIGINT)";
+enum ReplicationColumn { kIsSynchronous, kLogPosition };
 
 constexpr const char* kStandbyPositionQuery =
     "SELECT CAST(pg_last_wal_receive_lsn() - '0/0' AS BIGINT) WHERE pg_is_in_recovery()";
@@ -145,14 +149,18 @@ class PostgresConnection final : public SqlConnection {
   using HostIndex = std::shared_ptr<std::atomic<size_t>>;
 
   explicit PostgresConnection(std::vector<Settings> hosts, bool selects_standby = false,
-                              HostIndex first_host_index = std::make_shared<std::atomic<size_t>>(0))
-      : hosts_(std::move(hosts)), selects_standby_(selects_standby), first_host_index_(std::move(first_host_index)) {}
+                              HostIndex first_host_index = std::make_shared<std::atomic<size_t>>(0),
+                              HostIndex first_standby_index = std::make_shared<std::atomic<size_t>>(0))
+      : hosts_(std::move(hosts)),
+        selects_standby_(selects_standby),
+        first_host_index_(std::move(first_host_index)),
+        first_standby_index_(std::move(first_standby_index)) {}
 
   bool is_shared() const override { return true; }
   size_t get_server_count() const override { return hosts_.size(); }
 
   std::unique_ptr<SqlConnection> create_sibling() const override {
-    return std::make_unique<PostgresConnection>(hosts_, selects_standby_, first_host_index_);
+    return std::make_unique<PostgresConnection>(hosts_, selects_standby_, first_host_index_, first_standby_index_);
   }
 
   Status run_transaction(const TransactionOptions& options, const Body& body) override {
@@ -165,7 +173,9 @@ class PostgresConnection final : public SqlConnection {
     if (standby_process_id_ == 0) {
       send_statement(kSoleClientQuery, {}, &client_before);
     }
-    body();
+    if (const Status body_status = invoke_body(body); status_.is_ok()) {
+      status_ = body_status;
+    }
     SqlRows writes;
     send_statement(options.mode == TransactionMode::kExclusive ? kWriteQuery : kLogWriteStatement, {}, &writes);
     execute_statement("COMMIT");
@@ -277,15 +287,21 @@ class PostgresConnection final : public SqlConnection {
   // Once the standby has received such a commit, that client is known to be the standby.
   Status verify_replication(const SqlRow& replication, uint64_t sole_process_id) {
     const bool is_synchronous = replication[kIsSynchronous].integer != 0;
-    if (!is_synchronous || hosts_.size() == 1 || (sole_process_id != 0 && sole_process_id == standby_process_id_)) {
-      is_replicated_ = is_synchronous && (hosts_.size() > 1 || replication[kIsStandbyOnlyCandidate].integer != 0);
+    if (is_synchronous && hosts_.size() == 1) {
+      is_replicated_ = false;
+      return Error{ErrorCode::kUnavailable,
+                   "the primary has a synchronous standby, which cannot be verified since the URL has only one host; "
+                   "list every server, as in postgresql://USER@HOST1,HOST2/DATABASE"};
+    }
+    if (!is_synchronous || (sole_process_id != 0 && sole_process_id == standby_process_id_)) {
+      is_replicated_ = is_synchronous;
       standby_.reset();
       return {};
     }
     is_replicated_ = false;
     standby_process_id_ = 0;
     if (standby_ == nullptr) {
-      standby_ = std::make_unique<PostgresConnection>(hosts_, /*selects_standby=*/true);
+      standby_ = std::make_unique<PostgresConnection>(hosts_, /*selects_standby=*/true, first_standby_index_);
       is_history_verified_ = false;
     }
     const Result<uint64_t> position = standby_->wait_for_value(kStandbyPositionQuery, replication[kLogPosition].integer,
@@ -397,6 +413,7 @@ class PostgresConnection final : public SqlConnection {
     for (const auto& [name, value] : kSessionSettings) {
       execute_statement(fmt::format("SET {} = '{}'", name, value));
     }
+    execute_statement(kEndAbandonedSessions, {kLockKey});
     query_rows(kEndStalledSession, {kLockKey});
   }
 
@@ -462,7 +479,8 @@ class PostgresConnection final : public SqlConnection {
 
   const std::vector<Settings> hosts_;
   const bool selects_standby_;
-  const HostIndex first_host_index_;  // Of the host that a new connection tries first.
+  const HostIndex first_host_index_;     // Of the host that a new connection tries first.
+  const HostIndex first_standby_index_;  // The same for `standby_`, so that no sibling returns to a lagging standby.
   size_t host_index_ = 0;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
   std::map<std::string, std::string> statement_names_;  // By SQL text.

@@ -59,7 +59,8 @@ struct TransactionOptions {
 };
 
 // Not thread-safe. Statements run only inside the `body` of run_transaction() or run_read(). After an error, the
-// remaining statements of `body` do nothing and return no rows, and the call returns that error.
+// remaining statements of `body` do nothing and return no rows, and the call returns that error. An exception from
+// `body` is such an error.
 class SqlConnection {
  public:
   using Body = std::function<void()>;
@@ -98,6 +99,7 @@ class SqlConnection {
     return rows;
   }
 
+  // Also finds an index.
   virtual bool has_table(std::string_view name) = 0;
   // Changes when the database that holds the table `name` is restored from a copy of its files or from a dump.
   virtual std::string read_storage_identity(std::string_view name) = 0;
@@ -118,6 +120,17 @@ class SqlConnection {
   virtual Status check_free_space() { return {}; }
   // Outside a transaction. Requires !is_shared(). Reads every page again, and compares the indexes with their tables.
   virtual Status check_integrity() { return {}; }
+
+ protected:
+  static Status invoke_body(const Body& body) {
+    try {
+      body();
+      return {};
+    } catch (const std::exception& exception) {
+      return make_error(ErrorCode::kUnavailable, "the transaction is rolled back after an exception: {}",
+                        exception.what());
+    }
+  }
 };
 
 }  // namespace twinfer::storage

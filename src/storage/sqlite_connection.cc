@@ -28,8 +28,8 @@ class SqliteConnection final : public SqlConnection {
 
   Status run_read(const Body& body) override {
     status_ = {};
-    body();
-    return status_;
+    const Status body_status = invoke_body(body);
+    return status_.is_ok() ? body_status : status_;
   }
 
   void send_statement(const std::string& sql, SqlParameters parameters, SqlRows* result) override {

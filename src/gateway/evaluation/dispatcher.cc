@@ -18,6 +18,8 @@ constexpr Duration kMaxSubmissionDeadline = 30s;
 constexpr Duration kMeanRetryDelay = 500ms;
 // After this time without a ready pair, a gateway leaves its running requests to the others.
 constexpr Duration kIsolationTimeout = 2s;
+// Above the timeouts of a database that does not answer, which the spool's health reports with their cause.
+constexpr Duration kExchangeStallTimeout = 10s;
 // After an outage of the database, the other gateways have this time to renew their leases.
 constexpr Duration kTakeoverDelay = 2s;
 // Bounds the space that one transaction needs in the write-ahead log, to which it writes the erased inputs.
@@ -67,6 +69,7 @@ Dispatcher::Dispatcher(EventLoop& loop, Executor& disk_executor, RandomSource& r
       spool_(std::move(spool)),
       on_assignment_(std::move(on_assignment)),
       list_watched_ids_(std::move(list_watched_ids)) {
+  slots_.set_limit_bytes(int64_t(spool_->get_options().running_limit_bytes));
   // As promptly as a request's, so that the time of a count does not identify a canary.
   client_.get_fleet_reporter().defer_counts(lifetime_.bind_callback([this](const wire::StoredUsageCounter& usage) {
     unsaved_canary_usage_.push_back(usage);
@@ -84,12 +87,22 @@ bool Dispatcher::is_drained() const {
   return slots_.is_empty() && unsaved_leases_.empty() && !is_exchanging_ && !is_exchange_due_;
 }
 
+Status Dispatcher::check_progress() const {
+  if (exchange_duration_ >= kExchangeStallTimeout) {
+    return make_error(ErrorCode::kUnavailable, "no exchange with the spool has ended within {:g} s",
+                      to_seconds(kExchangeStallTimeout));
+  }
+  return {};
+}
+
 size_t Dispatcher::get_pending_count(Priority priority) const {
   return pending_counts_[size_t(priority)] + uncounted_acceptances_[size_t(priority)];
 }
 
 void Dispatcher::poll_spool() {
   isolation_duration_ = client_.get_pair_pool().has_ready_pair() ? Duration() : isolation_duration_ + kPollInterval;
+  exchange_duration_ += is_exchanging_ ? kPollInterval : Duration();
+  spool_->get_database().set_dispatcher_stalled(spool_->is_shared() && !check_progress().is_ok());
   withdraw_requests();
   is_poll_due_ = true;
   request_exchange();
@@ -146,6 +159,7 @@ void Dispatcher::request_exchange() {
       lifetime_.bind_callback([this, outcome_count, shared_report,
                                acceptances = uncounted_acceptances_](Result<WorkAssignment> assignment) {
         is_exchanging_ = false;
+        exchange_duration_ = {};
         if (!assignment.is_ok()) {  // The next poll retries.
           std::ranges::move(shared_report->ended_leases, unsaved_leases_.begin());
           is_exchange_due_ = false;

@@ -33,6 +33,9 @@ class Dispatcher {
   // No request is running, can start, or waits for its outcome to be stored.
   bool is_drained() const;
 
+  // Fails while an exchange with the spool stalls. The other gateways then take over the running requests.
+  Status check_progress() const;
+
   // Of all gateways of the spool.
   size_t get_pending_count(Priority priority) const;
 
@@ -76,6 +79,7 @@ class Dispatcher {
   std::set<std::string> recently_released_ids_;
   // Since a pair was last ready. Counted in polls, since after a pause of this process the pairs' messages are unread.
   Duration isolation_duration_{};
+  Duration exchange_duration_{};  // Of the present exchange, also counted in polls.
   // When the exchanges last began to succeed after a failure. The maximum during the failure.
   TimePoint spool_recovery_time_ = TimePoint::min();
   ByPriority<size_t> pending_counts_{};

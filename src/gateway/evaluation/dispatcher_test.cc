@@ -208,6 +208,20 @@ TEST_F(DispatcherTest, GatewayThatReachesNoPairReturnsItsRunningRequestsToAShare
   EXPECT_EQ(claim_requests().size(), spool_->is_shared() ? 3 : 0);
 }
 
+TEST_F(DispatcherTest, StalledDiskThreadIsReportedAndReturnsTheRunningRequestsToASharedSpool) {
+  submit_requests(3);
+  loop_.run_for(100ms);
+  for (int task_index = 0; task_index < 15'000; ++task_index) {  // Each takes 1 ms.
+    disk_executor_.submit(0, [] {});
+  }
+  loop_.run_for(12s);
+  EXPECT_THAT(dispatcher_->check_progress(), IsError(ErrorCode::kUnavailable, "no exchange"));
+  advance_clock(2 * kLeaseDuration);
+  EXPECT_EQ(claim_requests().size(), spool_->is_shared() ? 3 : 0);
+  loop_.run_for(4s);
+  EXPECT_TRUE(dispatcher_->check_progress().is_ok());
+}
+
 TEST_F(DispatcherTest, PausedGatewayKeepsItsAttemptsWithASharedSpool) {
   pair_.service_time = 5s;
   submit_requests(3);

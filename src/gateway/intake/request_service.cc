@@ -422,7 +422,6 @@ void RequestService::handle_assignment(WorkAssignment& assignment) {
   for (RequestRecord& record : assignment.stored_records) {
     request_log_.add_record(record);
     telemetry_.record_outcome(record);
-    spool_->get_statistics().count_outcome(record);
     const RequestId id = record.id;
     notify_watchers(id, std::move(record));
   }

@@ -10,6 +10,8 @@
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/row_batches.h"
+#include "gateway/spool/state_repair.h"
+#include "gateway/spool/tombstone_path.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -189,19 +191,6 @@ Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t mo
   }
 }
 
-// The export finds and orders the requests by columns and indexes that nothing authenticates.
-Status check_exportability(Transaction& transaction) {
-  Status status = transaction.get_connection().check_integrity();
-  for (const SqlRow& row : transaction.query_rows(
-           "SELECT count(*), (SELECT count(DISTINCT number) FROM requests WHERE number > 0) FROM requests")) {
-    if (status.is_ok() && row[0].integer != row[1].integer) {
-      status = make_error(ErrorCode::kDataLoss, "{} requests have only {} distinct event numbers", row[0].integer,
-                          row[1].integer);
-    }
-  }
-  return status.is_ok() ? status : add_context(add_recovery_hint(status.get_error()), "cannot move the spool");
-}
-
 Result<wire::SpoolState> begin_move(Transaction& transaction) {
   if (transaction.get_state().move_id() == 0) {
     transaction.get_mutable_state().set_move_id(get_system_random().generate_uint64() | 1);
@@ -273,7 +262,13 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(
       target.get_database().get_tombstones().merge_with_source(source.get_database().get_tombstones()));
-  TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
+  TWINFER_RETURN_IF_ERROR(source.store_statistics());
+  const auto convert_key = [&](std::string_view kind, std::string key) {
+    return convert_moved_statistics_key(state.spool_id(), kind, std::move(key));
+  };
+  TransferSummary summary;
+  TWINFER_ASSIGN_OR_RETURN(summary.damaged_count, target.get_documents().copy_documents(
+                                                      source.get_documents(), is_newer_document, convert_key));
   TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
     wire::SpoolState& target_state = transaction.get_mutable_state();
     target_state.set_is_restore_open(target_state.is_restore_open() || state.is_restore_open());
@@ -281,7 +276,6 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
     target_state.set_restore_time_us(std::max(target_state.restore_time_us(), state.restore_time_us()));
     return Status();
   }));
-  TransferSummary summary;
   for (uint64_t last_number = 0;;) {
     std::vector<ExportedRequest> batch;
     TWINFER_RETURN_IF_ERROR(source.get_database().run_read([&](Transaction& transaction) {
@@ -322,7 +316,11 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
                       source.get_error().message, (options.data_directory / kDefaultKeyFileName).string());
   }
   TWINFER_RETURN_IF_ERROR(source);
-  TWINFER_RETURN_IF_ERROR((*source)->get_database().run_read(&check_exportability));
+  // The export finds and orders the requests by columns and indexes that nothing authenticates.
+  if (const Status status = (*source)->get_database().run_read(&check_request_indexes); !status.is_ok()) {
+    return add_context(add_recovery_hint(status.get_error()), "cannot move the spool");
+  }
+  TWINFER_RETURN_IF_ERROR(check_tombstone_path(**source));
   TWINFER_RETURN_IF_ERROR(open_tombstone_file((*source)->get_database(), options.tombstone_file, access_log_file));
   SpoolOptions target_options = options;
   target_options.data_directory.clear();  // Its watermark is the source's.

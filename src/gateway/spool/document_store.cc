@@ -18,12 +18,38 @@ std::optional<std::string> open_document(Transaction& transaction, const SqlRow&
   return transaction.get_key().open_value(kDocumentTable, row[0].bytes + row[1].bytes, row[2].bytes);
 }
 
+constexpr const char* kDocumentQuery = "SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name = ?2";
+// Small, since running gateways wait for each batch.
+constexpr uint64_t kCopiedDocumentBatchSize = 256;
+
+struct CopiedDocument {
+  std::string kind;
+  std::string key;
+  std::string value;
+};
+
+// One round trip.
+void import_documents(Transaction& transaction, const std::vector<CopiedDocument>& documents,
+                      DocumentComparison is_newer) {
+  std::vector<SqlRows> own_rows(documents.size());
+  for (size_t index = 0; index < documents.size(); ++index) {
+    transaction.send_query(own_rows[index], kDocumentQuery, {documents[index].kind, encode_key(documents[index].key)});
+  }
+  transaction.receive_rows();
+  for (size_t index = 0; index < documents.size(); ++index) {
+    const auto& [kind, key, value] = documents[index];
+    const auto own_value = own_rows[index].empty() ? std::nullopt : open_document(transaction, own_rows[index][0]);
+    if (!own_value || is_newer(key, value, *own_value)) {
+      DocumentStore::store_document(transaction, kind, key, value);
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<std::string> DocumentStore::load_document(Transaction& transaction, std::string_view kind,
                                                         std::string_view key) {
-  const SqlRows rows = transaction.query_rows(
-      "SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name = ?2", {kind, encode_key(key)});
+  const SqlRows rows = transaction.query_rows(kDocumentQuery, {kind, encode_key(key)});
   return rows.empty() ? std::nullopt : open_document(transaction, rows[0]);
 }
 
@@ -49,6 +75,10 @@ std::map<std::string, std::string> DocumentStore::load_documents(Transaction& tr
     }
   }
   return documents;
+}
+
+void DocumentStore::remove_document(Transaction& transaction, std::string_view kind, std::string_view key) {
+  transaction.execute_statement("DELETE FROM documents WHERE kind = ?1 AND name = ?2", {kind, encode_key(key)});
 }
 
 void DocumentStore::remove_documents_before(Transaction& transaction, std::string_view kind, std::string_view end_key) {
@@ -78,7 +108,7 @@ Result<std::map<std::string, std::string>> DocumentStore::update_documents(
 
 Status DocumentStore::remove_document(std::string_view kind, std::string_view key) {
   return database_.run_write([&](Transaction& transaction) {
-    transaction.execute_statement("DELETE FROM documents WHERE kind = ?1 AND name = ?2", {kind, encode_key(key)});
+    remove_document(transaction, kind, key);
     return Status();
   });
 }
@@ -105,34 +135,44 @@ Result<RestoreMark> DocumentStore::read_restore_mark() {
   });
 }
 
-Status DocumentStore::copy_documents(DocumentStore& source,
-                                     bool (*is_newer)(std::string_view, const std::string&, const std::string&)) {
+Result<size_t> DocumentStore::copy_documents(
+    DocumentStore& source, DocumentComparison is_newer,
+    const std::function<std::string(std::string_view, std::string)>& convert_key) {
   TWINFER_ASSIGN_OR_RETURN(const RestoreMark mark, source.read_restore_mark());
-  SqlRows documents;
-  TWINFER_RETURN_IF_ERROR(source.database_.run_read([&](Transaction& transaction) {
-    for (const SqlRow& row : transaction.query_rows("SELECT kind, name, contents FROM documents WHERE kind <> ?1",
-                                                    {kTombstoneDocumentKind})) {
-      if (const std::optional<std::string> value = open_document(transaction, row)) {
-        documents.push_back({row[0], row[1], {.bytes = *value}});
+  size_t damaged_count = 0;
+  SqlRow last_row(2, {.bytes = std::string(1, '\0')});  // Precedes every kind and name.
+  for (bool has_more = true; has_more;) {
+    std::vector<CopiedDocument> documents;
+    TWINFER_RETURN_IF_ERROR(source.database_.run_read([&](Transaction& transaction) {
+      const SqlRows rows = transaction.query_rows(
+          "SELECT kind, name, contents FROM documents WHERE (kind, name) > (?1, ?2) AND kind <> ?3 "
+          "ORDER BY kind, name LIMIT ?4",
+          {last_row[0].bytes, last_row[1].bytes, kTombstoneDocumentKind, kCopiedDocumentBatchSize});
+      has_more = rows.size() == kCopiedDocumentBatchSize;
+      for (const SqlRow& row : rows) {
+        last_row = {row[0], row[1]};
+        if (std::optional<std::string> value = open_document(transaction, row)) {
+          const std::string key = row[1].bytes.substr(1);
+          documents.push_back({row[0].bytes, convert_key ? convert_key(row[0].bytes, key) : key, *std::move(value)});
+        } else {
+          ++damaged_count;
+        }
       }
-    }
-    return Status();
-  }));
-  return database_.run_write([&](Transaction& transaction) {
-    for (const SqlRow& row : documents) {
-      const std::string key = row[1].bytes.substr(1);
-      const std::optional<std::string> own_value = load_document(transaction, row[0].bytes, key);
-      if (!own_value || is_newer(key, row[2].bytes, *own_value)) {
-        store_document(transaction, row[0].bytes, key, row[2].bytes);
-      }
-    }
+      return Status();
+    }));
+    TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
+      import_documents(transaction, documents, is_newer);
+      return Status();
+    }));
+  }
+  return database_.run_write([&](Transaction& transaction) -> Result<size_t> {
     if (!mark.restore.empty()) {
       store_document(transaction, kCopiedRestoreKind, "", mark.restore);
     }
     if (!mark.downtime.empty()) {
       store_document(transaction, kDowntimeKind, "", mark.downtime);
     }
-    return Status();
+    return damaged_count;
   });
 }
 

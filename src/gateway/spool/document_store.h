@@ -19,6 +19,8 @@ struct RestoreMark {
   bool operator==(const RestoreMark&) const = default;
 };
 
+using DocumentComparison = bool (*)(std::string_view key, const std::string& value, const std::string& own_value);
+
 // Thread-safe. Every method blocks on the database. The last write of a key wins. Values are encrypted, and `kind` and
 // `key` are not.
 class DocumentStore {
@@ -33,8 +35,10 @@ class DocumentStore {
                                                               const std::map<std::string, std::string>& changes);
   Status remove_document(std::string_view kind, std::string_view key);
   // Adds the documents of `source` whose keys are absent here, or for which `is_newer(key, value, own_value)` holds.
-  Status copy_documents(DocumentStore& source,
-                        bool (*is_newer)(std::string_view, const std::string&, const std::string&));
+  // `convert_key(kind, key)`, which may be null, returns a document's key here. Returns the number of damaged
+  // documents.
+  Result<size_t> copy_documents(DocumentStore& source, DocumentComparison is_newer,
+                                const std::function<std::string(std::string_view, std::string)>& convert_key = nullptr);
   Result<RestoreMark> read_restore_mark();
 
   // The steps for a caller's own transaction. The result is absent for a missing or damaged document.
@@ -45,6 +49,7 @@ class DocumentStore {
                                                            std::string_view first_key,
                                                            std::optional<std::string_view> end_key = {},
                                                            size_t max_count = INT64_MAX);
+  static void remove_document(Transaction& transaction, std::string_view kind, std::string_view key);
   static void remove_documents_before(Transaction& transaction, std::string_view kind, std::string_view end_key);
   static void store_document(Transaction& transaction, std::string_view kind, std::string_view key,
                              std::string_view value);

@@ -5,6 +5,29 @@
 #include "gateway/core/request.h"
 
 namespace twinfer::gateway {
+namespace {
+
+// Of the tables or the indexes that a spool of `format_version` has. `kind` is "TABLE" or "INDEX".
+std::set<std::string_view> list_schema_names(std::string_view kind, uint64_t format_version) {
+  const std::string create_prefix = fmt::format("CREATE {} ", kind);
+  const std::string drop_prefix = fmt::format("DROP {} ", kind);
+  std::set<std::string_view> names;
+  for (const Migration& migration : list_migrations()) {
+    if (migration.format_version > format_version) {
+      break;
+    }
+    for (const std::string_view statement : migration.statements) {
+      if (statement.starts_with(create_prefix)) {
+        names.insert(statement.substr(0, statement.find(' ', create_prefix.size())).substr(create_prefix.size()));
+      } else if (statement.starts_with(drop_prefix)) {
+        names.erase(statement.substr(drop_prefix.size()));
+      }
+    }
+  }
+  return names;
+}
+
+}  // namespace
 
 // Times are those of the spool's clock. Every query in steady operation reads a bounded range of one of these indexes.
 // NOLINTBEGIN(bugprone-suspicious-missing-comma)
@@ -88,6 +111,24 @@ const std::vector<Migration>& list_migrations() {
   return kMigrations;
 }
 // NOLINTEND(bugprone-suspicious-missing-comma)
+
+Status complete_dump_restore(storage::SqlConnection& connection, uint64_t format_version) {
+  const std::set<std::string_view> table_names = list_schema_names("TABLE", format_version);
+  // A dump ends with its indexes.
+  for (const std::string_view index_name : list_schema_names("INDEX", format_version)) {
+    if (!connection.has_table(index_name)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the index {} is missing, as after the restore of a truncated dump; restore a complete one",
+                        index_name);
+    }
+  }
+  for (const std::string_view table_name : list_schema_names("TABLE", UINT64_MAX)) {
+    if (!table_names.contains(table_name) && connection.has_table(table_name)) {
+      connection.execute_statement(fmt::format("DROP TABLE {}", table_name));
+    }
+  }
+  return {};
+}
 
 void apply_migrations(storage::SqlConnection& connection) {
   for (const Migration& migration : list_migrations()) {

@@ -13,6 +13,9 @@ struct Migration {
 };
 
 const std::vector<Migration>& list_migrations();
+// Precedes apply_migrations() for a shared spool whose state has `format_version`. A dump replaces only its own tables,
+// so this drops those of later formats. It changes nothing, and fails, if the dump was truncated.
+Status complete_dump_restore(storage::SqlConnection& connection, uint64_t format_version);
 // Runs the missing ones, within the caller's transaction.
 void apply_migrations(storage::SqlConnection& connection);
 

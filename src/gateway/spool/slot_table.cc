@@ -27,14 +27,21 @@ uint64_t SlotTable::get_total_running_count(QueueKey queue) const {
   return count + get_running_count(queue);
 }
 
+int64_t SlotTable::get_request_bytes(const QueueKey& queue) const {
+  const auto position = request_bytes_.find(queue.version_id);
+  return position == request_bytes_.end() ? 0 : position->second;
+}
+
 std::optional<size_t> SlotTable::select_queue(std::span<const QueueKey> queues) const {
   using Consumer = std::tuple<Priority, bool, std::string_view>;
   int64_t late_count = 0;
+  int64_t used_bytes = 0;
   ByPriority<int64_t> priority_counts{};
   std::map<Consumer, int64_t> version_counts;
   std::map<Consumer, int64_t> sender_counts;
   for (const auto& [queue, count] : running_counts_) {
     priority_counts[size_t(queue.get_priority())] += count;
+    used_bytes += count * get_request_bytes(queue);
     late_count += queue.is_late ? count : 0;
     version_counts[{queue.get_priority(), queue.is_late, queue.version_id}] += count;
     sender_counts[{queue.get_priority(), queue.is_late, queue.sender}] += count;
@@ -57,10 +64,15 @@ std::optional<size_t> SlotTable::select_queue(std::span<const QueueKey> queues) 
     // A version without a running request always gets a slot, and a queue without one gets any free slot.
     const bool is_allowed = version_count == 0 || (get_running_count(queue) == 0 && free_count > 0) ||
                             is_within_share(std::max(version_count, sender_count), free_count);
+    // Late and backfill requests may wait long for spare capacity, so they leave half of the memory to the others.
+    const int64_t limit_bytes = queue.is_late || priority == Priority::kBackfill ? limit_bytes_ / 2 : limit_bytes_;
+    const int64_t request_bytes = get_request_bytes(queue);
+    const bool has_memory =
+        version_count == 0 || is_within_share(version_count * request_bytes, limit_bytes - used_bytes - request_bytes);
     const bool is_throttled =
         failing_version_ids_.contains(queue.version_id) && version_count >= kFailingVersionSlotCount;
     const std::tuple rank = {priority, queue.is_late, version_count, sender_count};
-    if (is_allowed && !is_throttled && (!best_index || rank < best_rank)) {
+    if (is_allowed && has_memory && !is_throttled && (!best_index || rank < best_rank)) {
       best_index = index;
       best_rank = rank;
     }

@@ -22,6 +22,9 @@ class SlotTable {
   static constexpr int64_t kFailingVersionSlotCount = 4;
 
   void set_pair_count(size_t pair_count) { pair_count_ = int64_t(pair_count); }
+  // The memory for all running requests, and what one request of a version takes of it.
+  void set_limit_bytes(int64_t limit_bytes) { limit_bytes_ = limit_bytes; }
+  void set_request_bytes(const std::string& version_id, int64_t byte_count) { request_bytes_[version_id] = byte_count; }
   void set_failing(const std::string& version_id, bool is_failing);
 
   void occupy_slot(const QueueKey& queue) { ++running_counts_[queue]; }
@@ -36,7 +39,11 @@ class SlotTable {
   std::optional<size_t> select_queue(std::span<const QueueKey> queues) const;
 
  private:
+  int64_t get_request_bytes(const QueueKey& queue) const;
+
   int64_t pair_count_ = 1;
+  int64_t limit_bytes_ = int64_t{1} << 50;
+  std::map<std::string, int64_t> request_bytes_;  // By version id.
   std::map<QueueKey, int64_t> running_counts_;
   std::set<std::string> failing_version_ids_;
 };

@@ -50,6 +50,19 @@ TEST(SlotTableTest, LateRequestsLeaveSlotsForTimelyOnesAndLateUrgentOnes) {
   EXPECT_EQ(fill_slots(slots, {late_queue}), 9);
 }
 
+TEST(SlotTableTest, LargeRequestsStayWithinTheMemoryAndLeaveSomeToTheOthers) {
+  SlotTable slots;
+  slots.set_pair_count(16);
+  slots.set_limit_bytes(1000);
+  slots.set_request_bytes("large", 100);
+  slots.set_request_bytes("small", 1);
+  slots.set_request_bytes("oversized", 2000);
+  EXPECT_EQ(fill_slots(slots, {make_queue("large", "a", Priority::kBackfill)}), 4);
+  EXPECT_EQ(fill_slots(slots, {make_queue("large", "a")}), 5);
+  EXPECT_EQ(fill_slots(slots, {make_queue("small", "a")}), 87);
+  EXPECT_EQ(fill_slots(slots, {make_queue("oversized", "a")}), 1);
+}
+
 TEST(SlotTableTest, FailingVersionGetsFewSlotsUntilItSucceeds) {
   SlotTable slots;
   slots.set_failing("x", true);

@@ -4,6 +4,7 @@
 #include "gateway/spool/format1_conversion.h"
 #include "gateway/spool/log_origin.h"
 #include "gateway/spool/recent_changes.h"
+#include "gateway/spool/row_batches.h"
 #include "gateway/spool/study_state.h"
 #include "gateway/spool/tombstone_conversion.h"
 #include "gateway/spool/tombstone_store.h"
@@ -12,6 +13,8 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr uint64_t kMaxExpiredCountPerPurge = 500;
+// One maintenance starts no further batch of the expiry after this time, since the dispatcher shares its thread.
+constexpr Duration kMaxExpiryDuration = std::chrono::milliseconds(250);
 
 // An empty spool in place of a lost one would hide the loss of confirmed scans.
 Status check_creation_permission(const SpoolOptions& options) {
@@ -62,8 +65,8 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
 }
 
 // The column `retention_start_us` only finds a candidate. Its record must confirm the expiry, or it repairs the column.
-// A request with an alert stays until that ends.
-void delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
+// A request with an alert stays until that ends. Returns whether the batch was limited by its bytes.
+bool delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
   const auto now_us = int64_t(transaction.get_clock_us());
   const int64_t limit_us = now_us - int64_t(retention_us);
   const std::vector<std::string> ids = transaction.query_ids(
@@ -71,7 +74,8 @@ void delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
                   "?3 AND identifiers.id = requests.id) IS NULL AND {} ORDER BY retention_start_us LIMIT ?2",
                   transaction.get_claim_condition("requests.id")),
       {uint64_t(limit_us), kMaxExpiredCountPerPurge, compute_mark_digest(transaction, RecheckMark::kMisfiled)});
-  for (RequestRow& row : load_rows(transaction, ids)) {
+  const std::span<const std::string> batch = select_first_batch(transaction, ids);
+  for (RequestRow& row : load_rows(transaction, batch)) {
     const bool is_unfinished =
         !row.reports.empty() || (row.stored && RequestState(row.stored->state()) == RequestState::kPending);
     // Before format 4, a record had only the times of the database's clock.
@@ -88,6 +92,7 @@ void delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
       delete_row(transaction, row);
     }
   }
+  return batch.size() < ids.size();
 }
 
 SpoolUsage read_usage(Transaction& transaction) {
@@ -168,7 +173,7 @@ Result<WorkAssignment> Spool::exchange_work(const WorkReport& report) {
   return assignment;
 }
 
-Result<SpoolUsage> Spool::run_maintenance() {
+Result<SpoolUsage> Spool::run_maintenance(bool deletes_expired) {
   // First, since it frees space on a full disk. A failure shows in the health.
   std::ignore = database_.erase_deleted_rows();
   database_.check_recovery();
@@ -186,13 +191,24 @@ Result<SpoolUsage> Spool::run_maintenance() {
   database_.update_watermark_file();
   TWINFER_RETURN_IF_ERROR(is_replicated);
   std::ignore = database_.continue_erasing_stale_copies();  // An erasure repeats it, and reports its error.
+  const TimePoint expiry_deadline = std::chrono::steady_clock::now() + kMaxExpiryDuration;
+  for (bool has_more = deletes_expired; has_more;) {
+    TWINFER_ASSIGN_OR_RETURN(has_more, database_.run_concurrent({}, [&](Transaction& transaction) -> Result<bool> {
+      return delete_expired_requests(transaction, to_microseconds(options_.retention)) &&
+             std::chrono::steady_clock::now() < expiry_deadline;
+    }));
+  }
   return database_.run_concurrent({}, [&](Transaction& transaction) -> Result<SpoolUsage> {
     repair_report_schedules(transaction);
-    delete_expired_requests(transaction, to_microseconds(options_.retention));
     SpoolUsage usage = read_usage(transaction);
     usage.is_replicated = *is_replicated;
     return usage;
   });
+}
+
+Status Spool::store_statistics() {
+  TWINFER_RETURN_IF_ERROR(merge_outcome_counts(database_));  // First, so that an outage leaves the others in memory.
+  return add_statistics(database_, statistics_.take_groups());
 }
 
 }  // namespace twinfer::gateway

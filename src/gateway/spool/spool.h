@@ -49,9 +49,10 @@ class Spool {
 
   // Renews this gateway's leases, deletes expired results, and erases deleted rows. Called about once a second, by one
   // thread at a time.
-  Result<SpoolUsage> run_maintenance();
-  // Stores the counts of get_statistics(). After an error they are lost, since the commit may have succeeded.
-  Status store_statistics() { return add_statistics(database_, statistics_.take_groups()); }
+  Result<SpoolUsage> run_maintenance(bool deletes_expired = true);
+  // Adds the stored outcomes and the counts of get_statistics() to the sums. An error can lose the latter, since the
+  // commit may have succeeded.
+  Status store_statistics();
 
  private:
   const SpoolOptions options_;

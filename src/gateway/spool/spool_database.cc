@@ -96,8 +96,11 @@ void SpoolDatabase::prepare_tables(const Status& creation_permission) {
   if (is_new) {
     state_status_ = connection.has_table("format1_requests") ? Status() : creation_permission;
   } else {  // A spool of another key or of a later format stays as it is.
-    const Result<bool> is_intact = transaction_.read_state(connection.has_table("counter_changes"));
+    const Result<bool> is_intact = transaction_.read_state(/*is_migrated=*/false);
     state_status_ = is_intact.is_ok() ? Status() : is_intact.get_error();
+    if (state_status_.is_ok() && connection.is_shared()) {
+      state_status_ = complete_dump_restore(connection, transaction_.stored_format_version_);
+    }
   }
   if (!state_status_.is_ok()) {
     return;
@@ -124,6 +127,10 @@ void SpoolDatabase::prepare_tables(const Status& creation_permission) {
     DocumentStore::store_downtime_mark(transaction_);
   }
   repair_rows(transaction_);
+  // Other gateways wait for this transaction. `spool recover` can give a SQLite spool of any format rows of format 3.
+  if (transaction_.stored_format_version_ <= 3 || !connection.is_shared()) {
+    hold_lost_outcomes(transaction_);
+  }
   // Format 3 stored only the part before the slash.
   if (const std::string stored_identity = std::exchange(*state.mutable_storage_identity(), identity);
       stored_identity != identity && stored_identity != identity.substr(0, identity.find('/'))) {
@@ -292,7 +299,7 @@ std::set<uint32_t> SpoolDatabase::compute_lock_keys(const std::vector<std::strin
   return keys;
 }
 
-Status SpoolDatabase::run_body(const storage::TransactionOptions& options, const Body& body) {
+Status SpoolDatabase::run_body(const storage::TransactionOptions& options, const Body& body) noexcept {
   const bool is_read = options.mode == storage::TransactionMode::kSnapshot;
   std::optional<Status> status;
   if (transaction_.connection_->is_shared() && options.mode != storage::TransactionMode::kExclusive) {

@@ -64,6 +64,7 @@ class SpoolDatabase {
   // After a disk error, small writes may succeed while scans still fail. Only this call ends such a failure.
   // SQLite reports a failed read as damage, so that also ends here, once the whole file has proved intact.
   void check_recovery();
+  void set_dispatcher_stalled(bool is_stalled) { leases_.is_dispatcher_stalled = is_stalled; }
   void update_watermark_file();
   Watermark get_watermark() const;
   // These three are as of the last transaction, and do not block.
@@ -91,7 +92,8 @@ class SpoolDatabase {
   }
 
   std::set<uint32_t> compute_lock_keys(const std::vector<std::string>& subjects) const;
-  Status run_body(const storage::TransactionOptions& options, const Body& body);
+  // The connection catches an exception from `body`. Any other would leave the waiting operations blocked.
+  Status run_body(const storage::TransactionOptions& options, const Body& body) noexcept;
   // Absent if `body` has not run, and needs an exclusive transaction.
   std::optional<Status> run_on_pooled_connection(const storage::TransactionOptions& options, const Body& body);
   // False if an exclusive transaction must first repair or store something. `watermark` precedes the transaction.

@@ -49,10 +49,13 @@ Result<storage::SqliteDatabase> open_database(const std::filesystem::path& path)
 
 }  // namespace
 
-std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed) {
+std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed, uint64_t* format_version) {
   std::optional<std::string> state;
   for (uint64_t version = kSpoolFormatVersion; !state && version >= kOldestEncryptedFormatVersion; --version) {
     state = key.open_value("spool", std::to_string(version), sealed);
+    if (state && format_version != nullptr) {
+      *format_version = version;
+    }
   }
   return state;
 }

@@ -32,6 +32,7 @@ struct SpoolOptions {
   size_t limit_bytes = size_t{2} << 30;  // Of the inputs and the undelivered reports.
   // Of the records. Holds a week of 200,000 requests a day with three small heat maps, which take 1,790 bytes each.
   size_t result_limit_bytes = size_t{4} << 30;
+  size_t running_limit_bytes = size_t{2} << 30;  // Of this gateway's memory, for the requests that it evaluates.
   // How long a result and its idempotency key are kept after the request has ended and its report has left.
   Duration retention = std::chrono::hours(7 * 24);
   // A spool that no gateway has written for longer may be a restored snapshot, so each pair then gets a canary first.
@@ -44,8 +45,10 @@ struct SpoolOptions {
   std::string gateway_name;
 };
 
-// The serialized SpoolState in the table spool of any encrypted format. Absent if it is damaged.
-std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed);
+// The serialized SpoolState in the table spool of any encrypted format. Absent if it is damaged. Otherwise it sets
+// `format_version`, which may be null.
+std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed,
+                                            uint64_t* format_version = nullptr);
 
 // For an error of a SQLite spool. Changes only one with kDataLoss.
 Error add_recovery_hint(Error error);

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/row_batches.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -31,12 +32,15 @@ void visit_reports(Transaction& transaction, const std::string& condition,
   std::vector<std::string> ids;
   do {
     ids = list_report_ids(transaction, condition, ids.empty() ? "" : ids.back(), kPageRowCount);
-    std::vector<RequestRow> rows = load_rows(transaction, ids);
-    visit_rows(rows);
+    for (const std::span<const std::string> batch : split_into_batches(transaction, ids)) {
+      std::vector<RequestRow> rows = load_rows(transaction, batch);
+      visit_rows(rows);
+    }
   } while (ids.size() == kPageRowCount);
 }
 
-// Format 3 held these reports with the cause that a general release ends.
+}  // namespace
+
 void hold_lost_outcomes(Transaction& transaction) {
   visit_reports(transaction, fmt::format("hold_cause = {}", int(HoldCause::kRestoredSpool)), [&](auto rows) {
     for (RequestRow& row : rows) {
@@ -48,12 +52,9 @@ void hold_lost_outcomes(Transaction& transaction) {
   });
 }
 
-}  // namespace
-
 void repair_rows(Transaction& transaction) {
   transaction.get_mutable_state().clear_min_due_times_us();
   recount_work(transaction);
-  hold_lost_outcomes(transaction);
   if (!transaction.get_connection().is_shared()) {  // Every lease belongs to a process that has ended.
     transaction.execute_statement("UPDATE pending SET lease_token = 0, due_us = 0 WHERE due_us <> 0");
     transaction.execute_statement("UPDATE reports SET lease_token = 0, due_us = 0 WHERE lease_token <> 0");
@@ -65,6 +66,17 @@ void repair_rows(Transaction& transaction) {
     end_request(transaction, row, make_damage_error(row.id));
     save_row(transaction, row);
   }
+}
+
+Status check_request_indexes(Transaction& transaction) {
+  TWINFER_RETURN_IF_ERROR(transaction.get_connection().check_integrity());
+  const int64_t request_count = query_integer(transaction, "count(*)", "requests");
+  const int64_t number_count = query_integer(transaction, "count(DISTINCT number)", "requests WHERE number > 0");
+  if (request_count != number_count) {
+    return make_error(ErrorCode::kDataLoss, "{} requests have only {} distinct event numbers", request_count,
+                      number_count);
+  }
+  return {};
 }
 
 void rebuild_state(Transaction& transaction, const Watermark& watermark) {

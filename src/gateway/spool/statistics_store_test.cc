@@ -1,5 +1,6 @@
 #include "gateway/spool/statistics_store.h"
 
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -28,6 +29,37 @@ TEST_F(StatisticsStoreTest, AddsCountsAndLimitsTheDevicesOfADay) {
   EXPECT_EQ(groups.size(), kMaxDeviceCount + 1);
   for (const wire::StatisticsGroup& group : groups) {
     EXPECT_EQ(group.skip_counts(0), group.key().device_name() == kOtherDevices ? 20 : 2);
+  }
+}
+
+TEST_F(StatisticsStoreTest, CountsEachStoredOutcomeOnceAfterACrash) {
+  for (size_t index = 0; index < 3; ++index) {
+    add_request();
+  }
+  end_pending_requests();
+  reopen_spool();
+  for (size_t repetition = 0; repetition < 2; ++repetition) {
+    ASSERT_TRUE(spool_->store_statistics().is_ok());
+    const auto groups = *read_statistics(spool_->get_database(), get_day_number(WallTime(database_time_.load())));
+    ASSERT_EQ(groups.size(), 1);
+    EXPECT_THAT(groups[0].outcome_counts(), ::testing::ElementsAre(3, 0, 0));
+  }
+}
+
+TEST_F(StatisticsStoreTest, MovesAddTheCountsOfSpoolsWithOneKeyOnce) {
+  count_devices(kFirstDay, kMaxDeviceCount);
+  const std::shared_ptr<Spool> target = spool_;
+  for (const char* name : {"first", "second"}) {
+    spool_ = *Spool::open_spool({.data_directory = directory_ / name, .key_file = get_key_path(options_)});
+    count_devices(kFirstDay, kMaxDeviceCount);
+    ASSERT_TRUE(copy_spool(*spool_, *target).is_ok());
+    ASSERT_TRUE(copy_spool(*spool_, *target).is_ok());
+  }
+  spool_ = target;
+  const std::vector<wire::StatisticsGroup> groups = read_groups();
+  EXPECT_EQ(groups.size(), kMaxDeviceCount);
+  for (const wire::StatisticsGroup& group : groups) {
+    ASSERT_EQ(group.skip_counts(0), 3);
   }
 }
 

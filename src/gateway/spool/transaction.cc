@@ -96,7 +96,8 @@ void Transaction::renew_leases() {
   std::erase_if(leases_.leases, [](const auto& lease) { return lease.expired(); });
   for (const std::weak_ptr<const LeaseGrant>& entry : leases_.leases) {
     const Lease lease = entry.lock();
-    if (lease != nullptr && get_clock_us() >= lease->grant_time_us + to_microseconds(kMinRenewalAge)) {
+    if (lease != nullptr && get_clock_us() >= lease->grant_time_us + to_microseconds(kMinRenewalAge) &&
+        !(leases_.is_dispatcher_stalled && std::string_view(lease->table) == "pending")) {
       execute_statement(
           fmt::format("UPDATE {} SET due_us = ?3 WHERE request_id = ?1 AND lease_token = ?2", lease->table),
           {lease->id, lease->token, get_lease_end_us()});
@@ -149,7 +150,8 @@ Result<bool> Transaction::read_state(bool is_migrated) {
   const SqlRow& row = rows[0];
   const uint64_t timeline_id = state_.timeline_id();
   // The state is authenticated together with its format version, so it also vouches for the first two columns.
-  const std::optional<std::string> serialized = open_spool_state(key_, row[2].bytes);
+  stored_format_version_ = row[0].integer;
+  const std::optional<std::string> serialized = open_spool_state(key_, row[2].bytes, &stored_format_version_);
   const bool is_intact = serialized && state_.ParseFromString(*serialized);
   if (!is_intact && (row[0].integer < kOldestEncryptedFormatVersion || row[0].integer > kSpoolFormatVersion)) {
     return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", row[0].integer,

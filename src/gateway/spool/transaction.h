@@ -37,6 +37,7 @@ struct LeaseTable {
   std::mutex mutex;
   std::vector<std::weak_ptr<const LeaseGrant>> leases;
   std::atomic<uint64_t> renewal_deadline_us = 0;
+  std::atomic<bool> is_dispatcher_stalled = false;  // The leases of pending requests then expire.
 };
 
 // The fields of wire::SpoolState that a concurrent transaction may change, or the amounts that it adds to them.
@@ -125,7 +126,8 @@ class Transaction {
   TombstoneStore& tombstones_;
   storage::TransactionMode mode_ = storage::TransactionMode::kExclusive;
   wire::SpoolState state_;
-  uint64_t revision_ = 0;  // Of the row of the table `spool`.
+  uint64_t stored_format_version_ = 0;  // As of read_state().
+  uint64_t revision_ = 0;               // Of the row of the table `spool`.
   uint64_t stored_clock_us_ = 0;
   Counters changes_;
   bool has_writes_ = false;

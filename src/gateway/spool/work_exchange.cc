@@ -4,6 +4,7 @@
 #include <random>
 
 #include "admission/parameters.h"
+#include "gateway/spool/statistics_store.h"
 #include "gateway/spool/usage_counts.h"
 
 namespace twinfer::gateway {
@@ -142,11 +143,21 @@ std::vector<std::string> select_claims(Transaction& transaction, const std::vect
   return claimed_ids;
 }
 
+// A running request has its input and a share of it, and later both shares of its output and its 64-bit logits.
+int64_t estimate_running_bytes(const model::Manifest& manifest) {
+  return int64_t(sizeof(uint32_t) * (2 * model::get_input_shape(manifest).get_element_count() +
+                                     4 * model::get_output_element_count(manifest.program)));
+}
+
 void claim_requests(Transaction& transaction, const std::vector<Queue>& queues, const WorkReport& report,
                     uint64_t acceptor_token, WorkAssignment& assignment) {
   std::map<std::string, QueueKey> claimed_queues;
+  SlotTable slots = report.slots.value();
+  for (const auto& version : assignment.pending_versions) {
+    slots.set_request_bytes(version->id.to_bytes(), estimate_running_bytes(version->manifest));
+  }
   std::vector<std::string> ids =
-      select_claims(transaction, queues, report.slots.value(), report, acceptor_token, claimed_queues);
+      select_claims(transaction, queues, std::move(slots), report, acceptor_token, claimed_queues);
   assignment.has_more |= ids.size() == kMaxClaimCount;
   std::vector<RequestRow> rows = load_rows(transaction, ids);
   // The query may have read a row before another transaction's commit.
@@ -242,6 +253,7 @@ WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report,
   if (report.slots) {
     claim_requests(transaction, queues, report, acceptor_token, assignment);
   }
+  store_outcome_counts(transaction, assignment.stored_records);
   assignment.has_undelivered_reports = transaction.get_state().undelivered_count() > 0;
   return assignment;
 }

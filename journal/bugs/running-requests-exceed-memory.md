@@ -1,0 +1,14 @@
+# A gateway with a limit of 512 MiB took 3,305
+
+**Found by** an independent tester of the limits (a model), with `gateway_exceeds_memory_limit`.
+
+**Symptom.** A backlog of 600 scans for a 1024x1024 model, with 8 pairs, took six times `memory_limit_mib`.
+
+**Cause.** The dispatcher's slots counted requests, and each holds its input and a share.
+
+**Fix.** Running requests get half of the limit, by an estimate from the model's input and output sizes. A version takes seven eighths of what is free, and late and
+backfill requests stop at half of that budget. A version without a running request still gets one slot for each priority, so that no size starves.
+
+**Cost.** With large inputs, fewer scans are in flight: at the default limit, about 170 of 1024x1024. For 224x224, the slots remain the bound.
+
+**Test.** `SlotTableTest.LargeRequestsStayWithinTheMemoryAndLeaveSomeToTheOthers`.
