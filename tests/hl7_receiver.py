@@ -81,10 +81,8 @@ class Hl7Receiver:
                     return
 
     def write_to_last_connection(self, response):
-        """Returns False if the connection of the last message has ended."""
         loop, writer = self.last_connection
         loop.call_soon_threadsafe(writer.write, response)
-        return not writer.is_closing()
 
     @contextlib.contextmanager
     def run_server(self):

@@ -5,6 +5,7 @@ import json
 import signal
 import ssl
 import threading
+import time
 
 import pytest
 from conftest import wait_until
@@ -251,16 +252,20 @@ def test_refusal_after_the_commit_is_listed_and_a_resend_gets_another_message(ga
 
     def commit_and_refuse(message):
         refusals.append(format_acknowledgement(get_control_id(message), "AE", "ERR|||204^Testpatient is unknown|E"))
-        return format_acknowledgement(get_control_id(message), "CA") + (refusals[0] if occasion == "at once" else b"")
+        commit = format_acknowledgement(get_control_id(message), "CA")
+        if occasion == "while idle":
+            receiver.write_to_last_connection(commit)
+            time.sleep(1)  # Above the time after which the gateway ends an idle connection.
+            return refusals[0]
+        return commit + (refusals[0] if occasion == "at once" else b"")
 
     refusal_count = gateway.get_metric("hl7_late_refusals_total")
     receiver.create_response = commit_and_refuse
     gateway.store_scans([scan])
-    if occasion != "at once":
+    if occasion == "with the next message":
         wait_for_status(gateway, scan, "hl7", "delivered")
-        if occasion == "with the next message" or not receiver.write_to_last_connection(refusals[0]):
-            receiver.create_response = lambda message: refusals[0] + receiver.accept_message(message)
-            gateway.store_scans([create_scan()])
+        receiver.create_response = lambda message: refusals[0] + receiver.accept_message(message)
+        gateway.store_scans([create_scan()])
     wait_for_status(gateway, scan, "hl7", "dropped")
     assert "AE and the error code 204" in get_states(gateway, scan)["hl7"]["cause"]
     assert gateway.get_metric("hl7_late_refusals_total") == refusal_count + 1

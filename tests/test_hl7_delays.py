@@ -1,7 +1,9 @@
 """No other message, destination or gateway withholds an HL7 message. bench/gateway/hl7_delay.py measures the times."""
 
+import collections
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -44,6 +46,26 @@ def test_unanswered_retry_withholds_no_other_message(run_twinfer, start_cluster,
             assert get_states(gateway, unanswered)["hl7"]["refusal_count"] == 1  # The retry has not timed out.
         finally:
             is_released.set()
+
+
+def test_backlog_occupies_no_connection_for_long(run_twinfer, start_cluster, tmp_path, model):
+    """A receiver that serves one connection at a time would otherwise read an aborted message after newer ones."""
+
+    def create_response(message):
+        message_counts[receiver.last_connection] += 1
+        time.sleep(0.5)
+        return receiver.accept_message(message)
+
+    receiver, message_counts = Hl7Receiver(), collections.Counter()
+    receiver.create_response = create_response
+    settings = [*list_settings(receiver, model[1]), "hl7.max_connection_count=1"]
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model[0]) as gateway:
+        gateway.store_scans(scans := [create_scan(seed) for seed in range(8)])
+        gateway.wait_for_outcomes()
+        with receiver.run_server():
+            for scan in scans:
+                wait_for_status(gateway, scan, "hl7", "delivered")
+    assert max(message_counts.values()) <= 4
 
 
 def test_stalled_destination_occupies_no_association_of_the_pacs(run_twinfer, start_cluster, tmp_path, request):

@@ -4,13 +4,26 @@ import threading
 
 import pytest
 from conftest import edit_file, wait_until
-from hl7_receiver import Hl7Receiver, get_control_id, get_field, get_priority, list_observations, validate_message
+from gateway_client import Gateway
+from harness.dicom_peers import Orthanc
+from hl7_receiver import (
+    Hl7Receiver,
+    format_acknowledgement,
+    get_control_id,
+    get_field,
+    get_priority,
+    is_retraction,
+    list_observations,
+    validate_message,
+)
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
-from spool_operations import end_restore, refuse_all_reports
+from small_models import compile_linear_model
+from spool_operations import SKIPPED, end_restore, refuse_all_reports, send_scan
 from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 from test_hl7 import LABEL, list_settings, model, wait_for_status
+from test_orthanc_corrections import Site as OrthancSite
 from test_spool_disk import stop_gateway
 from test_spool_restore import back_up_spool, restore_spool
 
@@ -109,6 +122,57 @@ def test_stat_is_repeated_only_for_its_patient_and_order(site):
     assert site.send_retake(PatientID="MERGED", AccessionNumber="A1") == ">=R"
 
 
+@pytest.mark.parametrize("change", [{"ViewPosition": "AP"}, {"SeriesInstanceUID": "2.25.3"}], ids=str)
+def test_stat_is_repeated_after_a_harmless_change_in_the_pacs(site, change):
+    positive = site.send_first_image()
+    site.index.replace_instance(positive, change_scan(positive, **change))
+    query_count = len(site.index.queries)
+
+    def count_image_queries():  # A recheck has at most 4, so a complete one has followed the change.
+        return sum(query.get("SOPInstanceUID") == positive.SOPInstanceUID for query in site.index.queries[query_count:])
+
+    wait_until(lambda: count_image_queries() > 8, 120)
+    assert site.send_retake() == "S"
+
+
+@pytest.mark.parametrize(
+    "change", [{"PatientID": "MERGED"}, {"PatientName": "Known", "IssuerOfPatientID": "EAST"}], ids=str
+)
+def test_result_under_the_former_patient_of_the_study_counts_again_after_its_resend(site, change):
+    positive = site.send_first_image()
+    site.index.move_study(site.study_uid, **change)
+    assert site.send_retake(**change) == ">=R"
+    assert site.send_image(change_scan(positive, **change)) == "S"
+    assert site.send_retake(**change) == "S"
+
+
+def test_stat_result_that_is_released_without_the_query_states_and_keeps_its_priority(site):
+    site.queue_image(positive := site.create_image("positive"))
+    path = f"/v1/reports/{site.find_request(positive)['request_id']}/release?skip_query=true"
+    wait_until(lambda: site.gateway.send_request(path, method="POST").status == 200, 120)
+    assert get_priority(site.read_message(positive)) == "S"
+    wait_until(lambda: site.find_request(positive).get("recheck", {}).get("is_orphaned"), 120)
+    assert site.send_retake() == "S"
+
+
+def test_message_repeats_the_stat_of_another_model(run_twinfer, start_cluster, tmp_path, model):
+    receiver = Hl7Receiver()
+    settings = [*list_settings(receiver, model[1]), 'dicom.models=["chest", "other"]']
+    with (
+        receiver.run_server(),
+        start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model[0]) as gateway,
+    ):
+        gateway.cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "other"))
+        site = Site(gateway, receiver, model)
+        for finding in ("positive", "negative"):
+            gateway.store_scans([scan := site.create_image(finding)])
+            receiver.wait_for_message(scan, count=2)
+    assert {(item["OBR.F4"], get_priority(item)) for item in receiver.find_messages(scan)} == {
+        ("chest", "S"),
+        ("other", "S"),
+    }
+
+
 def test_correction_states_no_lower_priority(site):
     positive = site.send_first_image()
     assert site.send_image(change_scan(positive, PixelData=site.create_image("negative").PixelData)) == ">=R"
@@ -191,11 +255,11 @@ def test_correction_does_not_overtake_a_message_that_the_receiver_still_processe
     assert wait_until(lambda: len(events) >= 2 and events, 120) == ["NEG", "POS"]
 
 
-def check_retraction(site, original):
+def check_retraction(site, original, prefix="W"):
     """Returns the retraction of the message `original`."""
     request_id = list_observations(original)["request"][0]
     retraction = wait_until(
-        lambda: [item for item in site.receiver.messages[:] if get_control_id(item) == f"W{request_id[:19]}"], 120
+        lambda: [item for item in site.receiver.messages[:] if get_control_id(item) == prefix + request_id[:19]], 120
     )[0]
     validate_message(retraction)
     for segment_name, position in [("PID", 3), ("OBR", 2), ("OBR", 3), ("OBR", 4), ("OBR", 18), ("OBR", 19)]:
@@ -208,6 +272,27 @@ def check_retraction(site, original):
 
     assert list_numbers(retraction) == {(code, "", "W") for code, _, _ in list_numbers(original)}
     return retraction
+
+
+def wait_for_queued_retractions(site):
+    for _ in range(2):  # The second retraction is in a later round than any that was queued before the first.
+        moved = site.send_first_image(StudyInstanceUID=uid.generate_uid())
+        site.send_image(change_scan(moved, StudyInstanceUID=uid.generate_uid()))
+        wait_until(lambda moved=moved: site.receiver.find_retractions(moved), 120)
+
+
+class MissingRetractionError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=MissingRetractionError, strict=True, reason="the PACS confirms no refused correction")
+def test_result_is_retracted_after_an_ineligible_correction_into_another_order(site):
+    positive = site.send_first_image(AccessionNumber="A1")
+    site.index.move_study(site.study_uid, AccessionNumber="A2")
+    assert send_scan(site.gateway, change_scan(positive, AccessionNumber="A2", BodyPartExamined="KNEE")) == SKIPPED
+    wait_for_queued_retractions(site)
+    if not site.receiver.find_retractions(positive):
+        raise MissingRetractionError
 
 
 def test_result_is_retracted_once_its_image_has_another_order(site):
@@ -233,8 +318,82 @@ def test_neither_a_merge_of_patient_ids_nor_an_outdated_copy_retracts_a_result(s
     assert site.send_image(change_scan(merged, PatientID="MERGED")) == "S"
     copied = site.send_first_image(StudyInstanceUID=uid.generate_uid())
     site.queue_image(change_scan(copied, StudyInstanceUID=uid.generate_uid()))
-    for _ in range(2):  # The second retraction is in a later round than any that was queued before the first.
-        moved = site.send_first_image(StudyInstanceUID=uid.generate_uid())
-        site.send_image(change_scan(moved, StudyInstanceUID=uid.generate_uid()))
-        wait_until(lambda moved=moved: site.receiver.find_retractions(moved), 120)
+    wait_for_queued_retractions(site)
     assert site.receiver.find_retractions(merged) == site.receiver.find_retractions(copied) == []
+
+
+def test_result_is_retracted_after_two_corrections_with_one_message(site):
+    original = site.read_message(positive := site.send_first_image(AccessionNumber="A1"))
+    site.index.remove_instances(positive)
+    site.queue_image(correction := change_scan(positive, PixelData=site.create_image("negative").PixelData))
+    site.index.move_study(site.study_uid, AccessionNumber="A2")
+    site.send_image(change_scan(correction, AccessionNumber="A2"))
+    check_retraction(site, original)
+
+
+def test_result_is_retracted_in_the_order_of_an_earlier_attempt(site):
+    def lose_acknowledgement(message):
+        if get_field(message, "OBR", 18) != "EARLIER":
+            return site.receiver.accept_message(message)
+        site.index.move_study(site.study_uid, AccessionNumber="A2")
+        site.receiver.create_response = site.receiver.accept_message
+        return b"\x0b\x1c\r"
+
+    site.receiver.create_response = lose_acknowledgement
+    positive = site.send_first_image(AccessionNumber="EARLIER")
+    site.send_image(change_scan(positive, AccessionNumber="A2"))
+    check_retraction(site, site.receiver.find_messages(positive)[0], prefix="X")
+
+
+def test_refused_retraction_is_listed_and_repeated_until_it_is_dropped(private_site):
+    def commit_and_refuse(message):
+        if not is_retraction(message):
+            return site.receiver.accept_message(message)
+        codes = ["CA", "AE"] if len(site.receiver.find_retractions(positive)) == 1 else ["AE"]
+        return b"".join(format_acknowledgement(get_control_id(message), code) for code in codes)
+
+    def list_request_ids():
+        return [report["request_id"] for report in site.gateway.send_request("/v1/reports").json["reports"]]
+
+    site = private_site
+    edit_file(site.gateway.config_file, r"code = .36118008.\n", "")
+    site.restart_gateway(r"coding_scheme = .SCT.\n", "")
+    original = site.read_message(positive := site.send_first_image(AccessionNumber="A1"))
+    site.restart_gateway("priority = .stat.", "priority = 'stat'\ncode = '4711'\ncoding_scheme = 'SCT'")
+    site.receiver.create_response = commit_and_refuse
+    site.index.move_study(site.study_uid, AccessionNumber="A2")
+    site.send_image(change_scan(positive, AccessionNumber="A2"))
+    wait_until(lambda: len(site.receiver.find_retractions(positive)) >= 2, 120)
+    check_retraction(site, original)
+    request_id = list_observations(original)["request"][0]
+    assert request_id in list_request_ids()
+    assert site.gateway.send_request(f"/v1/reports/{request_id}/drop", method="POST").status == 200
+    assert request_id not in list_request_ids()
+
+
+def test_view_that_only_orthanc_corrects_loses_its_priority_and_its_report(run_twinfer, start_cluster, tmp_path, model):
+    orthanc, receiver = Orthanc(tmp_path), Hl7Receiver()
+    keys = [f"address=127.0.0.1:{orthanc.dicom_port}", "ae_title=ORTHANC", "recheck_interval_s=1"]
+    settings = [*(f"dicom.reports.{key}" for key in keys), *list_settings(receiver, model[1])]
+    with (
+        start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
+        orthanc.run_process(cluster.get_node("gateway0")["dicom_port"], OverwriteInstances=True),
+        receiver.run_server(),
+    ):
+        cluster.publish_model(model[0])
+        site, positive = OrthancSite(Gateway(cluster), orthanc), create_scan(model[2])
+
+        def send_image(scan):
+            site.archive_instance(scan)
+            site.send_to_gateway(scan)
+            return get_priority(receiver.wait_for_message(scan))
+
+        assert send_image(positive) == "S"
+        orthanc.wait_for_report(positive)
+        assert send_image(create_scan(model[3], StudyInstanceUID=positive.StudyInstanceUID)) == "S"
+        site.archive_instance(change_scan(positive, ViewPosition="LL"))
+        wait_until(lambda: "KO" in site.list_modalities(positive.PatientID), 120)
+        (alert,) = site.gateway.send_request("/v1/reports/misfiled").json["reports"]
+        assert (alert["sop_instance_uid"], alert["recheck"]["alert"]) == (positive.SOPInstanceUID, "image_absent")
+        wait_until(lambda: receiver.find_retractions(positive), 120)
+        assert send_image(create_scan(model[3], StudyInstanceUID=positive.StudyInstanceUID)) == ">=R"

@@ -51,8 +51,8 @@ class DestinationClient {
   virtual Status open_connection() { return pacs_client_.open_association(); }
   virtual void close_connection() { pacs_client_.release_association(); }
   virtual void cancel_transfers() { pacs_client_.cancel_transfers(); }
-  // Handles late responses without blocking. Returns whether the connection should stay open for another.
-  virtual bool poll_responses() { return false; }
+  // Whether the connection must be closed before the next report.
+  virtual bool has_connection_expired() const { return false; }
 
   // True once the destination has confirmed everything. False if the attempt has ended without a verdict: the report
   // was withdrawn, held, taken over or postponed. An error is a refusal.

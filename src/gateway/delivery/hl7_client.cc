@@ -35,19 +35,16 @@ class Hl7Client final : public DestinationClient {
   bool is_open() const override { return receiver_.is_open(); }
   Status open_connection() override { return receiver_.open_connection(); }
   void close_connection() override {
-    receiver_.close_connection();
     DestinationClient::close_connection();
+    receiver_.finish_connection();
+    record_late_refusals(context_, receiver_);
   }
   void cancel_transfers() override {
     receiver_.cancel_transfers();
     DestinationClient::cancel_transfers();
   }
 
-  bool poll_responses() override {
-    const bool expects_response = receiver_.poll_acknowledgements();
-    record_late_refusals(context_, receiver_);
-    return expects_response;
-  }
+  bool has_connection_expired() const override { return receiver_.has_expired(); }
 
   Result<bool> send_result(const ConfirmedReport& confirmed) override {
     const LeasedReport& report = confirmed.report;
@@ -60,9 +57,9 @@ class Hl7Client final : public DestinationClient {
       return false;
     }
     const MessageTiming timing(confirmed.response_timeout);
-    const Result<std::optional<WorklistPriority>> priority =
-        context_.queue.start_message(report, {get_report_reference(record, report.delivery_context), subject,
-                                              compute_worklist_priority(findings, record), timing.lease_duration});
+    const Result<std::optional<WorklistPriority>> priority = context_.queue.start_message(
+        report, {get_report_reference(record, report.delivery_context), subject,
+                 compute_worklist_priority(findings, record), timing.lease_duration, findings});
     if (!check_queue_status(priority.is_ok() ? Status() : priority.get_error()) || !*priority) {
       return false;
     }
@@ -86,10 +83,10 @@ void record_late_refusals(DeliveryContext& context, MllpClient& receiver) {
   for (const Acknowledgement& refusal : receiver.take_late_refusals()) {
     const std::string cause = refusal.describe_refusal() + " after its commit";
     // Any other text of the receiver could name a patient.
-    const bool is_own_id = find_request_id_range(refusal.control_id).has_value();
-    spdlog::error("the HL7 message {} has failed: {}", is_own_id ? refusal.control_id : "of a retraction", cause);
+    const std::optional<ControlIdSource> source = parse_control_id(refusal.control_id);
+    spdlog::error("the HL7 message {} has failed: {}", source ? refusal.control_id : "of another sender", cause);
     context.late_refusals.Increment();
-    check_queue_status(context.queue.record_late_refusal(refusal.control_id, cause));
+    check_queue_status(source ? context.queue.record_late_refusal(*source, cause) : Status());
   }
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kMllpConnectionTimeout = std::chrono::seconds(10);
 constexpr char kStartBlock = '\x0b';
 constexpr std::string_view kEndBlock = "\x1c\r";
-// After CA, an idle connection stays open for this time, since the receiver's application may still answer on it.
+// For the acknowledgement of the receiver's application, after CA.
 constexpr Duration kApplicationResponseTimeout = std::chrono::seconds(10);
 constexpr const char* kOtherControlIdMessage = "the acknowledgement has another message's control ID";
 
@@ -69,6 +69,7 @@ Status MllpClient::open_connection() {
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), error);
   received_bytes_.clear();
   has_acknowledgement_ = false;
+  open_time_ = std::chrono::steady_clock::now();
   return {};
 }
 
@@ -78,7 +79,7 @@ void MllpClient::close_connection() {
   while (read_result_ && !*read_result_ && context_.run_one() > 0) {  // The cancelled read still refers to the stream.
   }
   read_result_.reset();
-  application_deadlines_.clear();
+  committed_ids_.clear();
 }
 
 std::optional<Result<Acknowledgement>> MllpClient::receive_acknowledgement(TimePoint deadline) {
@@ -115,7 +116,8 @@ Status MllpClient::wait_for_refusal(Duration timeout) {
 }
 
 void MllpClient::record_late_acknowledgement(const Acknowledgement& acknowledgement) {
-  application_deadlines_.erase(acknowledgement.control_id);
+  committed_ids_.erase(acknowledgement.control_id);
+  ignores_half_close_ = false;
   if (!acknowledgement.is_positive()) {
     late_refusals_.push_back(acknowledgement);
   }
@@ -150,7 +152,7 @@ Result<Acknowledgement> MllpClient::exchange_frames(const std::string& request, 
       return Error{ErrorCode::kInvalidArgument, kOtherControlIdMessage};
     }
     // An application may acknowledge any earlier message, also on another connection.
-    if (!application_deadlines_.contains(response->control_id)) {
+    if (!committed_ids_.contains(response->control_id)) {
       timeout_error.message = kOtherControlIdMessage;
     }
     record_late_acknowledgement(*response);
@@ -178,12 +180,12 @@ Status MllpClient::send_message(std::string_view message, const std::string& con
   std::ignore = socket_.set_option(asio::socket_base::linger(false, 0), error);
   has_acknowledgement_ = true;
   if (response->code == "CA") {
-    application_deadlines_[control_id] = std::chrono::steady_clock::now() + kApplicationResponseTimeout;
+    committed_ids_.insert(control_id);
   }
   return response->is_positive() ? Status() : Error{ErrorCode::kUnavailable, response->describe_refusal()};
 }
 
-bool MllpClient::poll_acknowledgements() {
+void MllpClient::poll_acknowledgements() {
   constexpr size_t kMaxFrameCount = 1024;  // A receiver that never stops sending must not block the caller.
   const TimePoint now = std::chrono::steady_clock::now();
   for (size_t count = 0; is_open() && count < kMaxFrameCount; ++count) {
@@ -195,8 +197,23 @@ bool MllpClient::poll_acknowledgements() {
       record_late_acknowledgement(**response);
     }
   }
-  std::erase_if(application_deadlines_, [&](const auto& entry) { return entry.second <= now; });
-  return !application_deadlines_.empty();
+}
+
+void MllpClient::finish_connection() {
+  poll_acknowledgements();
+  if (!committed_ids_.empty() && !ignores_half_close_) {
+    std::error_code error;
+    std::ignore = socket_.shutdown(asio::socket_base::shutdown_send, error);
+    const TimePoint deadline = std::chrono::steady_clock::now() + kApplicationResponseTimeout;
+    while (!committed_ids_.empty() && !ignores_half_close_ && std::chrono::steady_clock::now() < deadline) {
+      const std::optional<Result<Acknowledgement>> response = receive_acknowledgement(deadline);
+      ignores_half_close_ = !response;
+      if (response && response->is_ok()) {
+        record_late_acknowledgement(**response);
+      }
+    }
+  }
+  close_connection();
 }
 
 }  // namespace twinfer::gateway

@@ -13,6 +13,7 @@ namespace twinfer::gateway {
 class MllpClient {
  public:
   static constexpr size_t kMaxResponseBytes = 65536;
+  static constexpr Duration kMaxConnectionAge = std::chrono::seconds(2);
 
   // `peer` outlives this object. `tls_layer` is null without TLS.
   MllpClient(const Peer& peer, std::shared_ptr<DcmTLSTransportLayer> tls_layer)
@@ -29,8 +30,12 @@ class MllpClient {
   // nothing later. So does the end of the process.
   Status send_message(std::string_view message, const std::string& control_id, TimePoint write_deadline,
                       Duration timeout);
-  // Reads the acknowledgements that have arrived, without blocking. Returns whether a further one may follow soon.
-  bool poll_acknowledgements();
+  // Closes the connection in order. After CA, it first closes only its own direction, and waits until the receiver's
+  // application has answered or the receiver has closed. So a receiver that serves one connection at a time is free.
+  void finish_connection();
+  // Such a receiver still reads an aborted connection once that reaches the head of its queue. So no connection may be
+  // used for as long as a response's timeout, or a newer message could pass the aborted one.
+  bool has_expired() const { return std::chrono::steady_clock::now() >= open_time_ + kMaxConnectionAge; }
   // The negative acknowledgements of earlier messages that have arrived since the last call.
   std::vector<Acknowledgement> take_late_refusals() { return std::exchange(late_refusals_, {}); }
   // Makes the current transfer and all later ones fail.
@@ -44,6 +49,8 @@ class MllpClient {
   std::optional<Result<Acknowledgement>> receive_acknowledgement(TimePoint deadline);
   Result<Acknowledgement> exchange_frames(const std::string& request, const std::string& control_id,
                                           TimePoint write_deadline, TimePoint deadline);
+  // Reads those that have arrived, without blocking.
+  void poll_acknowledgements();
   void record_late_acknowledgement(const Acknowledgement& acknowledgement);
 
   const Peer& peer_;
@@ -55,9 +62,10 @@ class MllpClient {
   std::string received_bytes_;
   std::shared_ptr<std::optional<std::error_code>> read_result_;  // Null unless a read has started.
   bool has_acknowledgement_ = false;                             // On this connection.
-  // By control ID: until when the application's acknowledgement is awaited after CA.
-  std::map<std::string, TimePoint> application_deadlines_;
+  std::set<std::string> committed_ids_;  // The control IDs with CA, but no acknowledgement of the application.
   std::vector<Acknowledgement> late_refusals_;
+  TimePoint open_time_;
+  bool ignores_half_close_ = false;  // The receiver has neither answered nor closed in finish_connection().
 };
 
 }  // namespace twinfer::gateway

@@ -83,7 +83,10 @@ void ReportSender::run_worker(Worker& worker) {
         const bool can_start = report->skips_query || client.get_pacs_client().can_query();
         check_queue_status(can_start ? deliver_report(client, *report) : open_query_association(worker, *report));
         report.reset();
-      } else if (!client.poll_responses() || stop_source_.stop_requested()) {
+        if (can_start && client.has_connection_expired()) {
+          client.close_connection();
+        }
+      } else {
         try_release_association(worker);
       }
     }
@@ -159,14 +162,9 @@ std::optional<LeasedReport> ReportSender::claim_next_report(Worker& worker) {
   if (std::optional<LeasedReport> report = claim_report(worker, 0s)) {
     return report;
   }
-  const bool expects_response = worker.client->poll_responses();
-  if (!worker.client->is_open()) {
-    return std::nullopt;
-  }
   std::unique_lock lock(mutex_);
   // An overlay takes about kGrowthDelay, so with one idle association each burst would wait for further ones.
-  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1) && may_release_association() &&
-      !expects_response) {
+  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1) && may_release_association()) {
     return std::nullopt;
   }
   ++idle_association_count_;

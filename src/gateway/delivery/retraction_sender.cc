@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kRetractionPollInterval = std::chrono::seconds(1);
 constexpr Duration kMaxRetractionOutageDelay = std::chrono::seconds(15);
-constexpr Duration kRetractionResponseTimeout = std::chrono::seconds(30);
+constexpr Duration kFirstRetractionTimeout = std::chrono::seconds(10);
+constexpr Duration kRetractionRetryTimeout = std::chrono::seconds(30);
 constexpr size_t kRetractionBatchSize = 32;
 
 }  // namespace
@@ -27,9 +28,7 @@ void RetractionSender::run_rounds(const std::stop_token& stop_token) {
     if (!status.is_ok()) {
       spdlog::warn("cannot send retractions: {}", status.get_error().message);
     }
-    if (!receiver_.poll_acknowledgements()) {
-      receiver_.close_connection();
-    }
+    receiver_.finish_connection();
     record_late_refusals(context_, receiver_);
     delay = status.is_ok() ? kRetractionPollInterval : std::min(2 * delay, kMaxRetractionOutageDelay);
     std::condition_variable_any().wait_for(lock, stop_token, delay, [] { return false; });
@@ -37,46 +36,54 @@ void RetractionSender::run_rounds(const std::stop_token& stop_token) {
 }
 
 Status RetractionSender::send_due_retractions(const std::stop_token& stop_token) {
-  std::map<RequestId, Backoff> backoffs;
+  std::erase_if(backoffs_, [](const auto& entry) {
+    return entry.second.retry_time + ReportQueue::kMaxRetryDelay < std::chrono::steady_clock::now();
+  });
   std::vector<DueRetraction> retractions;
   do {
     const RequestId last_id = retractions.empty() ? RequestId() : retractions.back().request_id;
     TWINFER_ASSIGN_OR_RETURN(retractions, list_due_retractions(context_.database, last_id, kRetractionBatchSize));
     for (const DueRetraction& retraction : retractions) {
-      Backoff& backoff = backoffs[retraction.request_id] = backoffs_[retraction.request_id];
+      Backoff& backoff = backoffs_[retraction.request_id];
       if (stop_token.stop_requested() || std::chrono::steady_clock::now() < backoff.retry_time) {
         continue;
       }
+      if (receiver_.has_expired()) {
+        receiver_.finish_connection();
+      }
       TWINFER_RETURN_IF_ERROR(receiver_.is_open() ? Status() : receiver_.open_connection());
-      if (const Status status = send_retraction(retraction, stop_token); !status.is_ok()) {
-        backoff.delay = std::clamp(2 * backoff.delay, ReportQueue::kMinRetryDelay, ReportQueue::kMaxRetryDelay);
-        backoff.retry_time = std::chrono::steady_clock::now() + backoff.delay;
+      if (const Status status = send_retraction(retraction, backoff, stop_token); !status.is_ok()) {
         spdlog::warn("the retraction of request {} has failed: {} ({})", retraction.request_id.to_hex(),
                      status.get_error().message, destination_.to_string());
       }
     }
   } while (retractions.size() == kRetractionBatchSize);
-  backoffs_ = std::move(backoffs);
   return {};
 }
 
-Status RetractionSender::send_retraction(const DueRetraction& retraction, const std::stop_token& stop_token) {
-  const MessageTiming timing(kRetractionResponseTimeout);
+Status RetractionSender::send_retraction(const DueRetraction& retraction, Backoff& backoff,
+                                         const std::stop_token& stop_token) {
+  const Duration timeout = backoff.delay == Duration() ? kFirstRetractionTimeout : kRetractionRetryTimeout;
+  const MessageTiming timing(timeout);
   TWINFER_ASSIGN_OR_RETURN(const std::optional<LeasedRetraction> leased,
                            start_retraction(context_.database, retraction, timing.lease_duration));
   if (!leased) {
     return {};
   }
-  const ModelFindings findings = merge_findings(
-      leased->site_findings, get_model_findings(context_.config.findings, leased->record.version->manifest.name));
+  const ModelFindings& own_findings =
+      get_model_findings(context_.config.findings, leased->record.version->manifest.name);
+  const ModelFindings findings =
+      merge_findings(leased->site_findings, leased->has_sent_codes ? ModelFindings() : own_findings);
+  const std::string control_id = get_retraction_control_id(retraction.request_id, leased->subject_index);
   const std::string message = build_retraction_message(destination_.hl7_parties, findings, leased->record,
-                                                       retraction.image, leased->subject, leased->priority);
+                                                       retraction.image, leased->subject, control_id, leased->priority);
   context_.access_log.record_event({"hl7", destination_.name, destination_.address.host},
                                    {"retract_report", {retraction.request_id}});
-  Status status = receiver_.send_message(message, get_retraction_control_id(retraction.request_id),
-                                         timing.write_deadline, kRetractionResponseTimeout);
+  Status status = receiver_.send_message(message, control_id, timing.write_deadline, timeout);
+  backoff.delay = std::clamp(2 * backoff.delay, ReportQueue::kMinRetryDelay, ReportQueue::kMaxRetryDelay);
+  backoff.retry_time = std::chrono::steady_clock::now() + backoff.delay;
   if (status.is_ok() || !stop_token.stop_requested()) {  // The receiver may still process a cancelled message.
-    TWINFER_RETURN_IF_ERROR(end_retraction(context_.database, retraction, leased->token, status.is_ok()));
+    TWINFER_RETURN_IF_ERROR(end_retraction(context_.database, retraction, *leased, status.is_ok()));
   }
   return status;
 }

@@ -23,12 +23,13 @@ class RetractionSender {
   void run_rounds(const std::stop_token& stop_token);
   // Fails if the spool or the receiver is unavailable.
   Status send_due_retractions(const std::stop_token& stop_token);
-  Status send_retraction(const DueRetraction& retraction, const std::stop_token& stop_token);
+  // Extends `backoff` with each transmission, since the receiver may still refuse an acknowledged one.
+  Status send_retraction(const DueRetraction& retraction, Backoff& backoff, const std::stop_token& stop_token);
 
   DeliveryContext& context_;
   const Destination& destination_;
   MllpClient receiver_;
-  std::map<RequestId, Backoff> backoffs_;  // Of the due retractions.
+  std::map<RequestId, Backoff> backoffs_;  // Of the recent attempts.
   std::jthread thread_;
 };
 

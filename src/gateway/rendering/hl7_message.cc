@@ -19,6 +19,9 @@ namespace {
 
 using Hl7Fields = std::map<size_t, std::string>;  // By position. The values are escaped.
 
+// The first character of a retraction's control ID, by the index of its subject.
+constexpr std::string_view kRetractionPrefixes = "WXYZ";
+
 // A value of two quotation marks would tell the receiver to delete its own.
 std::string escape_hl7_text(const std::string& text) {
   constexpr std::string_view kDelimiters = "|^~\\&";
@@ -270,13 +273,24 @@ std::string get_hl7_part(const std::string& text, char separator, size_t index) 
 
 std::string get_control_id(RequestId id) { return id.to_hex().substr(0, kControlIdLength); }
 
-std::string get_retraction_control_id(RequestId id) { return "W" + id.to_hex().substr(0, kControlIdLength - 1); }
+std::string get_retraction_control_id(RequestId id, size_t subject_index) {
+  return kRetractionPrefixes.at(subject_index) + id.to_hex().substr(0, kControlIdLength - 1);
+}
 
-std::optional<std::pair<RequestId, RequestId>> find_request_id_range(const std::string& control_id) {
-  const size_t suffix_length = RequestId().to_hex().size() - kControlIdLength;
-  const Result<RequestId> first = RequestId::parse_hex(control_id + std::string(suffix_length, '0'));
-  const Result<RequestId> last = RequestId::parse_hex(control_id + std::string(suffix_length, 'f'));
-  return first.is_ok() && last.is_ok() ? std::optional(std::pair(*first, *last)) : std::nullopt;
+std::optional<ControlIdSource> parse_control_id(const std::string& control_id) {
+  if (control_id.size() != kControlIdLength) {
+    return std::nullopt;
+  }
+  const size_t index = kRetractionPrefixes.find(control_id[0]);
+  const bool is_retraction = index != std::string_view::npos;
+  const std::string prefix = control_id.substr(is_retraction ? 1 : 0);
+  const size_t suffix_length = RequestId().to_hex().size() - prefix.size();
+  const Result<RequestId> first = RequestId::parse_hex(prefix + std::string(suffix_length, '0'));
+  const Result<RequestId> last = RequestId::parse_hex(prefix + std::string(suffix_length, 'f'));
+  if (!first.is_ok() || !last.is_ok()) {
+    return std::nullopt;
+  }
+  return ControlIdSource{*first, *last, is_retraction ? std::optional(index) : std::nullopt};
 }
 
 wire::Hl7Subject create_hl7_subject(const imaging::DicomAttributes& image) {
@@ -288,6 +302,25 @@ wire::Hl7Subject get_sent_subject(const wire::Delivery& delivery, const wire::Im
                                      : format_subject_fields({.patient_id = image.patient_id(),
                                                               .issuer_of_patient_id = image.issuer_of_patient_id(),
                                                               .accession_number = image.accession_number()});
+}
+
+std::vector<wire::Hl7Subject> list_sent_subjects(const wire::Delivery& delivery, const wire::ImageIdentifiers& image) {
+  std::vector<wire::Hl7Subject> subjects = {get_sent_subject(delivery, image)};
+  subjects.insert(subjects.end(), delivery.former_subjects().begin(), delivery.former_subjects().end());
+  return subjects;
+}
+
+void record_sent_subject(const wire::Hl7Subject& subject, wire::Delivery& delivery) {
+  const std::vector<wire::Hl7Subject> subjects =
+      delivery.has_sent_subject() ? list_sent_subjects(delivery, {}) : std::vector<wire::Hl7Subject>();
+  delivery.clear_former_subjects();
+  for (const wire::Hl7Subject& former : subjects) {
+    if (former.accession_number() != subject.accession_number() &&
+        size_t(delivery.former_subjects_size()) + 1 < kRetractionPrefixes.size()) {
+      *delivery.add_former_subjects() = former;
+    }
+  }
+  *delivery.mutable_sent_subject() = subject;
 }
 
 std::string build_result_message(const Hl7Parties& parties, const ModelFindings& findings, const RequestRecord& record,
@@ -302,7 +335,8 @@ std::string build_result_message(const Hl7Parties& parties, const ModelFindings&
 
 std::string build_retraction_message(const Hl7Parties& parties, const ModelFindings& findings,
                                      const RequestRecord& record, const wire::ImageIdentifiers& image,
-                                     const wire::Hl7Subject& subject, WorklistPriority priority) {
+                                     const wire::Hl7Subject& subject, const std::string& control_id,
+                                     WorklistPriority priority) {
   const model::Manifest& manifest = record.version->manifest;
   ObservationWriter writer = start_observations(record, image.study_instance_uid(), image.sop_instance_uid(), priority);
   writer.add_text(get_comment_code(), "The result of this request is retracted, since its image was corrected.", "W");
@@ -315,9 +349,8 @@ std::string build_retraction_message(const Hl7Parties& parties, const ModelFindi
     }
   }
   const WallTime time = get_wall_time();
-  return format_header_segment(parties, time, get_retraction_control_id(record.id)) +
-         format_patient_segment(subject, {}) + format_order_segments(record, subject, "", time, priority) +
-         writer.get_segments();
+  return format_header_segment(parties, time, control_id) + format_patient_segment(subject, {}) +
+         format_order_segments(record, subject, "", time, priority) + writer.get_segments();
 }
 
 std::string Acknowledgement::describe_refusal() const {

@@ -358,9 +358,20 @@ TEST_F(Hl7CorrectionTest, RetractionTakesTheLeaseOfItsStudyAndStaysDueUntilItIsA
     const LeasedRetraction leased = start_retraction(database, retraction, kStudyLease)->value();
     EXPECT_EQ(leased.priority, WorklistPriority::kRoutine);
     EXPECT_FALSE(*start_retraction(database, retraction, kStudyLease));
-    ASSERT_TRUE(end_retraction(database, retraction, leased.token, is_acknowledged).is_ok());
+    ASSERT_TRUE(end_retraction(database, retraction, leased, is_acknowledged).is_ok());
     EXPECT_EQ(list_retractions().size(), is_acknowledged ? 0 : 1);
   }
+}
+
+TEST_F(Hl7CorrectionTest, DISABLED_RequestWithAQueuedRetractionDoesNotExpire) {
+  const RequestId id = deliver_version("1", 1);
+  retract_result(id);
+  advance_clock(2 * options_.retention);
+  ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  EXPECT_EQ(list_retractions().size(), 1);
+  EXPECT_TRUE(spool_->get_reports().drop_report(id).is_ok());
+  ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  EXPECT_FALSE(spool_->read_request(id).is_ok());
 }
 
 TEST_F(Hl7CorrectionTest, RetractionNeverFollowsTheMessageOfASuccessorInTheSameOrder) {

@@ -52,7 +52,7 @@ void index_request(Transaction& transaction, const std::string& id, const wire::
   update_recheck_marks(transaction, id, {}, stored.recheck());
   for (const wire::Delivery& delivery : stored.deliveries()) {
     index_value(transaction, id, IdentifierKind::kRetraction,
-                delivery.needs_retraction() ? delivery.destination() : "");
+                delivery.retraction_mask() != 0 ? delivery.destination() : "");
   }
 }
 

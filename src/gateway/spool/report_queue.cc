@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
-#include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/retraction_queue.h"
 #include "gateway/spool/study_state.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -158,6 +158,22 @@ Status check_release_order(Transaction& transaction, const RequestRow& row, cons
   return row.stored ? check_change_order(transaction, row.get_image(), row.stored->key_digest(), order) : Status();
 }
 
+// Keeps the order of `summaries`, and at most `max_count` requests.
+void add_retractions(std::span<const RequestId> ids, size_t max_count, std::vector<ReportSummary>& summaries) {
+  for (const RequestId& id : ids) {
+    summaries.push_back({.request_id = id,
+                         .destination = std::string(kHl7Destination),
+                         .last_error = "the receiver has not acknowledged the retraction; see the log",
+                         .retry_delay = Duration()});
+  }
+  std::ranges::stable_sort(summaries, {}, &ReportSummary::request_id);
+  std::set<RequestId> kept_ids;
+  std::erase_if(summaries, [&](const ReportSummary& summary) {
+    kept_ids.insert(summary.request_id);
+    return kept_ids.size() > max_count;
+  });
+}
+
 void make_due(UndeliveredReports& reports) {
   for (auto& [destination, report] : reports) {
     report.due_us = report.lease_token == 0 ? 0 : report.due_us;
@@ -267,8 +283,9 @@ Result<std::optional<WorklistPriority>> ReportQueue::start_message(const LeasedR
       return;
     }
     record_start(report, start.reference, row, delivery);
-    delivery.clear_needs_retraction();  // The PACS has confirmed the image since.
-    *delivery.mutable_sent_subject() = start.subject;
+    delivery.clear_retraction_mask();  // The PACS has confirmed the image since.
+    record_sent_subject(start.subject, delivery);
+    store_site_findings(start.findings, row.stored.value());
     delivery.set_sent_priority(std::max(delivery.sent_priority(), uint32_t(start.priority)));
     priority = std::max(WorklistPriority(delivery.sent_priority()),
                         load_acknowledged_priority(transaction, row.get_image(), start.subject));
@@ -277,18 +294,19 @@ Result<std::optional<WorklistPriority>> ReportQueue::start_message(const LeasedR
   return priority;
 }
 
-Status ReportQueue::record_late_refusal(const std::string& control_id, const std::string& cause) {
-  const std::optional<std::pair<RequestId, RequestId>> range = find_request_id_range(control_id);
-  return !range ? Status() : database_.run_concurrent({}, [&](Transaction& transaction) {
+Status ReportQueue::record_late_refusal(const ControlIdSource& source, const std::string& cause) {
+  return database_.run_concurrent({}, [&](Transaction& transaction) {
     const std::vector<std::string> ids = transaction.query_ids("SELECT id FROM requests WHERE id BETWEEN ?1 AND ?2",
-                                                               {range->first.bytes, range->second.bytes});
+                                                               {source.first_id.bytes, source.last_id.bytes});
     for (RequestRow& row : lock_rows(transaction, {ids.begin(), ids.end()})) {
       wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
-      if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+      if (source.subject_index) {
+        queue_retraction(transaction, row, 1U << *source.subject_index);
+      } else if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
         delivery->set_outcome(wire::REPORT_OUTCOME_DROPPED);
         delivery->set_drop_cause(cause);
-        save_row(transaction, row);
       }
+      save_row(transaction, row);
     }
     return Status();
   });
@@ -360,6 +378,10 @@ Result<std::vector<ReportSummary>> ReportQueue::list_reports(uint32_t min_refusa
         summaries.back().retry_delay = std::chrono::microseconds(due_us - now_us);
       }
     }
+    if (min_refusal_count == 0 && !is_overdue_required) {
+      add_retractions(list_retraction_ids(transaction, after_id.value_or(RequestId()), max_count), max_count,
+                      summaries);
+    }
     return summaries;
   });
 }
@@ -407,6 +429,10 @@ Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
 
 Status ReportQueue::drop_report(RequestId id, const std::optional<Receipt>& receipt,
                                 const std::function<void()>& log_command) {
+  TWINFER_ASSIGN_OR_RETURN(const bool had_retraction, drop_retraction(database_, id, log_command));
+  if (had_retraction) {
+    return {};
+  }
   const auto load_image = [&](Transaction& transaction) -> Result<wire::ImageIdentifiers> {
     const std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
     return row && !row->reports.empty() ? Result(row->get_image()) : make_unknown_report_error(id);

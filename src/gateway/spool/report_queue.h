@@ -8,7 +8,7 @@
 #include <condition_variable>
 #include <stop_token>
 
-#include "gateway/core/site_findings.h"
+#include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/spool_database.h"
 
@@ -42,6 +42,7 @@ struct MessageStart {
   wire::Hl7Subject subject;
   WorklistPriority priority = WorklistPriority::kRoutine;  // Of the request's own result.
   Duration study_lease_duration{};
+  ModelFindings findings;  // A retraction needs their codes.
 };
 
 struct HeldReport {
@@ -88,8 +89,8 @@ class ReportQueue {
   // false, and also if the study has another lease. The report is then due again once that has ended.
   Result<std::optional<WorklistPriority>> start_message(const LeasedReport& report, const MessageStart& start);
   // For a negative acknowledgement after the positive one. The message then counts as dropped, so that a resend of its
-  // image gets another. Does nothing for an unknown `control_id`.
-  Status record_late_refusal(const std::string& control_id, const std::string& cause);
+  // image gets another. A retraction is queued again. Does nothing for an unknown request.
+  Status record_late_refusal(const ControlIdSource& source, const std::string& cause);
 
   // Each of these ends the lease, and does nothing if it has already ended. Only the first two also end the study's
   // lease, since the receiver may otherwise still process the message.
@@ -106,7 +107,7 @@ class ReportQueue {
   Status release_report(const LeasedReport& report, Duration delay = {}, std::string_view outage = {});
 
   // The reports with at least `min_refusal_count` refusals of the first `max_count` requests above `after_id` that have
-  // one, by request id.
+  // one, by request id. A queued retraction counts as a report without a refusal.
   Result<std::vector<ReportSummary>> list_reports(uint32_t min_refusal_count, std::optional<RequestId> after_id,
                                                   size_t max_count, bool is_overdue_required = false);
   // By destination. Reads every queued report.

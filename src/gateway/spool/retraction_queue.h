@@ -17,24 +17,33 @@ struct LeasedRetraction {
   uint64_t token = 0;  // Of the study's lease.
   RequestRecord record;
   ModelFindings site_findings;
+  bool has_sent_codes = false;  // `site_findings` has all codes of the message. False before spool format 6.
+  size_t subject_index = 0;
   wire::Hl7Subject subject;
   WorklistPriority priority = WorklistPriority::kRoutine;  // Of the study's other results.
 };
 
-// Does nothing unless the receiver may have the request's message. The caller saves `row`.
-void queue_retraction(Transaction& transaction, RequestRow& row);
+// Does nothing unless the receiver may have the request's message. `subject_mask` has a bit for each of
+// list_sent_subjects(), since a retry may have gone to another order. The caller saves `row`.
+void queue_retraction(Transaction& transaction, RequestRow& row, uint32_t subject_mask = UINT32_MAX);
 // Queues those of the predecessors of `successor` that were sent for another order than that of `subject`. Another
 // patient alone may be a merge of two Patient IDs. Call it once the PACS has confirmed the successor's image, which may
 // otherwise be an outdated copy, and before its message starts.
 Status queue_retractions_of_former_orders(SpoolDatabase& database, const RequestRecord& successor,
                                           const wire::Hl7Subject& subject);
 
-// The first ones above `after_id`, by request id.
+// Unless the request has an undelivered report. Returns whether it had a retraction, and first calls `log_command`,
+// which may be null.
+Result<bool> drop_retraction(SpoolDatabase& database, RequestId id, const std::function<void()>& log_command);
+
+// Each returns the first ones above `after_id`, by request id.
+std::vector<RequestId> list_retraction_ids(Transaction& transaction, RequestId after_id, size_t max_count);
 Result<std::vector<DueRetraction>> list_due_retractions(SpoolDatabase& database, RequestId after_id, size_t max_count);
 // Takes the study's lease. Absent if the study has another one, or if the retraction is no longer needed.
 Result<std::optional<LeasedRetraction>> start_retraction(SpoolDatabase& database, const DueRetraction& retraction,
                                                          Duration lease_duration);
-// Releases the lease with `token`.
-Status end_retraction(SpoolDatabase& database, const DueRetraction& retraction, uint64_t token, bool is_acknowledged);
+// Releases the lease.
+Status end_retraction(SpoolDatabase& database, const DueRetraction& retraction, const LeasedRetraction& leased,
+                      bool is_acknowledged);
 
 }  // namespace twinfer::gateway

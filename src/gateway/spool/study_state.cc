@@ -61,7 +61,7 @@ WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire
     const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
     if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED &&
         row.stored->superseding_id().empty() && !row.stored->is_image_outdated() &&
-        !row.stored->recheck().is_orphaned() && !row.stored->recheck().is_retracted() &&
+        (!row.stored->recheck().is_orphaned() || row.stored->skips_query()) && !row.stored->recheck().is_retracted() &&
         !has_other_patient(image, row.get_image()) &&
         get_sent_subject(*delivery, row.get_image()).accession_number() == subject.accession_number()) {
       priority = std::max(priority, WorklistPriority(delivery->sent_priority()));

@@ -26,7 +26,8 @@ std::string format_study_lease_end(std::string_view id_column);
 void delete_ended_study_leases(Transaction& transaction);
 
 // The highest priority that the receiver has acknowledged for the study and patient of `image` under the accession
-// number of `subject`, among the requests that are neither corrected nor orphaned.
+// number of `subject`, among the requests that are neither corrected nor orphaned. An administrator's release without
+// the query overrides the PACS.
 WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
                                             const wire::Hl7Subject& subject);
 
