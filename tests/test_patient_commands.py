@@ -35,7 +35,7 @@ class IncompleteErasureError(Exception):
 
 
 def move_tombstone_file(gateway, directory, library_name):
-    """Returns the directory whose files select the faults of the file's volume. The request log stays beside the link."""
+    """Returns the directory whose files select its faults. The request log stays beside the symbolic link."""
     (directory / "volume/data").mkdir(parents=True)
     gateway.tombstone_file.symlink_to(gateway.tombstone_file.rename(directory / "volume/data/tombstones"))
     restart_with_library(gateway, library_name)
