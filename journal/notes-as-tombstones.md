@@ -10,7 +10,7 @@ Testers lost a rejection note in [eight ways](bugs/rejection-note-is-forgotten.m
 
 **A tombstone commits with its change, and the file follows. No report of a listed image is leased without a release by its id.**
 
-A note has one tombstone per listed UID, with its time and keyed digests of its patient's fields. The comparison of patients needs only equality, so
+A note has one tombstone per listed UID, with its first time and keyed digests of its own UID and its patient's fields. The comparison of patients needs only equality, so
 it runs on the digests. A second kind records that the note's patient had the image first, which makes another patient's version the correction.
 
 | Question | Chosen | Rejected |

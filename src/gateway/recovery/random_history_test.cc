@@ -139,7 +139,7 @@ class RandomHistoryTest : public testing::SpoolFixture {
   void send_note(Spool& spool, const InstanceVersion& version, bool lists_image) {
     wire::Exclusion note;
     *note.mutable_identifiers() = get_identifiers(version);
-    note.mutable_identifiers()->set_sop_instance_uid("note");
+    note.mutable_identifiers()->set_sop_instance_uid(fmt::format("note{}", ++note_count_));
     if (lists_image) {
       note.add_rejected_uids(version.get_sop_instance_uid());
       rejected_keys_.insert(version.get_key());
@@ -476,6 +476,7 @@ class RandomHistoryTest : public testing::SpoolFixture {
   std::atomic<bool> loses_next_response_ = false;
   size_t active_model_index_ = 0;
   size_t move_count_ = 0;
+  size_t note_count_ = 0;
   bool has_backup_ = false;
   std::vector<LeasedReport> leased_reports_;
   std::map<RequestId, ConfirmedRequest> requests_;

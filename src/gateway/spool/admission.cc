@@ -197,10 +197,11 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
 }
 
 // `rows` are those of the note's study. The wildcard stands for an unknown list, so it marks no image.
+// Under another patient than the note's, an image may be the correction, so only the PACS can retract its report.
 void mark_rejected_images(Transaction& transaction, const wire::Exclusion& note, std::span<RequestRow> rows) {
   for (RequestRow& row : rows) {
     if (row.stored && std::ranges::count(note.rejected_uids(), row.get_image().sop_instance_uid()) > 0 &&
-        is_image_rejected(transaction, row.get_image())) {
+        !has_other_patient(note.identifiers(), row.get_image()) && is_report_rejected(transaction, row)) {
       mark_image_outdated(transaction, row);
     }
   }
@@ -387,13 +388,17 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
     study.set_study_instance_uid(image.study_instance_uid());
     record_change(transaction, study, "", note.message_id());
     std::vector<RequestRow> rows = load_study_rows(transaction, image);
-    reconcile_rows(transaction, RejectionNoteEvent(), rows);
     if (order.is_ok()) {
       note.set_time_us(transaction.get_state().database_time_us());
       store_exclusion(transaction, note);
-      store_note_tombstones(transaction, note);
+      if (store_note_tombstones(transaction, note)) {  // A duplicate undoes no release.
+        std::erase_if(rows, [&](const RequestRow& row) {
+          return row.stored && !row.stored->released_notes().empty() && !is_report_rejected(transaction, row);
+        });
+      }
       mark_rejected_images(transaction, note, rows);
     }
+    reconcile_rows(transaction, RejectionNoteEvent(), rows);
     new_tombstones = transaction.get_tombstones().list_new_tombstones(transaction);
     return order;
   }));

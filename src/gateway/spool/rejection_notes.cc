@@ -1,5 +1,5 @@
-// The id of a REJECTION_NOTE is the digest of a study and a listed UID, followed by that of the note's patient. The id
-// of a REJECTED_ORIGINAL is such an id, followed by the digest of the original's patient.
+// The id of a REJECTION_NOTE is the digest of a study and a listed UID, followed by that of the note's own UID and
+// patient. The id of a REJECTED_ORIGINAL is such an id, followed by the digest of the original's patient.
 #include "gateway/spool/rejection_notes.h"
 
 #include "gateway/reconciliation/decision.h"
@@ -37,12 +37,13 @@ struct KeyedNote {
     }
     return patient;
   }
-  // `id_prefix` precedes the digest of the patient of `image`.
+  // `id_prefix` precedes the digest of `note_uid` and of the patient of `image`.
   wire::Tombstone create_patient_tombstone(wire::Tombstone::Kind kind, const std::string& id_prefix,
-                                           const wire::ImageIdentifiers& image) const {
+                                           const wire::ImageIdentifiers& image,
+                                           const std::string& note_uid = "") const {
     const wire::ImageIdentifiers patient = compute_patient_digests(image);
     wire::Tombstone result =
-        create_tombstone(kind, id_prefix + compute_digest("patient", ":" + patient.SerializeAsString()));
+        create_tombstone(kind, id_prefix + compute_digest("patient", note_uid + "\\" + patient.SerializeAsString()));
     *result.mutable_patient() = patient;
     return result;
   }
@@ -102,9 +103,9 @@ TombstoneMap derive_originals(const KeyedNote& note, std::span<const RequestRow>
   return originals;
 }
 
-// Each value stands for one note, and differs for a later one with the same contents.
+// The tombstones' ids.
 std::vector<std::string> list_rejecting_notes(Transaction& transaction, const wire::ImageIdentifiers& image) {
-  std::vector<std::string> values;
+  std::vector<std::string> ids;
   std::optional<std::vector<RequestRow>> study_rows;
   const auto is_corrected_image = [&](const KeyedNote& note) {
     const wire::ImageIdentifiers patient = note.compute_patient_digests(image);
@@ -130,10 +131,10 @@ std::vector<std::string> list_rejecting_notes(Transaction& transaction, const wi
   };
   for (const KeyedNote& note : list_notes(transaction, image)) {
     if (!is_corrected_image(note)) {
-      values.push_back(note.tombstone.id() + std::to_string(note.tombstone.counter()));
+      ids.push_back(note.tombstone.id());
     }
   }
-  return values;
+  return ids;
 }
 
 void store_unknown_tombstones(Transaction& transaction, const TombstoneMap& tombstones) {
@@ -155,24 +156,38 @@ std::vector<RequestRow> load_study_rows(Transaction& transaction, const wire::Im
                    list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid()));
 }
 
-void store_note_tombstones(Transaction& transaction, const wire::Exclusion& note) {
+bool store_note_tombstones(Transaction& transaction, const wire::Exclusion& note) {
+  const TombstoneStore& store = transaction.get_tombstones();
   const wire::ImageIdentifiers& study = note.identifiers();
   const std::vector<RequestRow> study_rows = load_study_rows(transaction, study);
   TombstoneMap tombstones;
+  bool is_duplicate = !note.rejected_uids().empty();
   for (const std::string& uid : note.rejected_uids()) {
-    KeyedNote entry = {.digest_key = transaction.get_tombstones().get_digest_key()};
-    entry.tombstone = entry.create_patient_tombstone(wire::Tombstone::REJECTION_NOTE,
-                                                     entry.compute_instance_digest(study, uid), study);
+    const auto create_entry = [&](const std::string& digest_key) {
+      KeyedNote entry = {.digest_key = digest_key};
+      entry.tombstone = entry.create_patient_tombstone(
+          wire::Tombstone::REJECTION_NOTE, entry.compute_instance_digest(study, uid), study, study.sop_instance_uid());
+      return entry;
+    };
+    if (std::ranges::any_of(store.list_digest_keys(), [&](const std::string& digest_key) {
+          return !store.find_tombstones(wire::Tombstone::REJECTION_NOTE, create_entry(digest_key).tombstone.id())
+                      .empty();
+        })) {
+      continue;
+    }
+    KeyedNote entry = create_entry(store.get_digest_key());
+    is_duplicate = false;
     entry.tombstone.set_counter(note.time_us());
     merge_tombstone(tombstones, entry.tombstone);
     tombstones.merge(derive_originals(entry, study_rows));
     // An erasure shows that the note's patient had the image, as the erased request did.
-    if (!transaction.get_tombstones().check_image(study.patient_id(), uid).is_ok()) {
+    if (!store.check_image(study.patient_id(), uid).is_ok()) {
       merge_tombstone(tombstones,
                       entry.create_patient_tombstone(wire::Tombstone::REJECTED_ORIGINAL, entry.tombstone.id(), study));
     }
   }
   store_unknown_tombstones(transaction, tombstones);
+  return is_duplicate;
 }
 
 // The row's digests in the table `identifiers` include those of its listed images. No lookup meets the others.

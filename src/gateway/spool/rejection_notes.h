@@ -11,8 +11,9 @@ namespace twinfer::gateway {
 // Of every request in the study of `image`.
 std::vector<RequestRow> load_study_rows(Transaction& transaction, const wire::ImageIdentifiers& image);
 
-// `note` has its time. Requires an exclusive transaction.
-void store_note_tombstones(Transaction& transaction, const wire::Exclusion& note);
+// `note` has its time. Requires an exclusive transaction. Returns whether it is a duplicate: a stored note has its SOP
+// instance UID and its patient, and lists all its images.
+bool store_note_tombstones(Transaction& transaction, const wire::Exclusion& note);
 // For a damaged exclusion from before format 6. If it was a note, its listed images are rejected under every patient.
 void store_damaged_note_tombstones(Transaction& transaction, const std::string& exclusion_id);
 // Follows the insertion of a request for `image`. Records which patient had the image first, since the requests that

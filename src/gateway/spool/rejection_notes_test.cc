@@ -29,10 +29,11 @@ class NoteTest : public testing::SpoolFixture {
     *request.origin.mutable_identifiers() = create_identifiers(patient_id);
     return spool_->get_admission().add_request(request)->record.id;
   }
-  void reject_image(Spool& spool, const std::string& patient_id) {
+  void reject_image(Spool& spool, const std::string& patient_id, const std::string& note_uid = "2.1") {
     database_time_ = database_time_.load() + std::chrono::seconds(1);
     wire::Exclusion note;
     *note.mutable_identifiers() = create_identifiers(patient_id);
+    note.mutable_identifiers()->set_sop_instance_uid(note_uid);
     note.add_rejected_uids("1.1");
     ASSERT_TRUE(spool.get_admission().add_rejection_note(note).is_ok());
   }
@@ -100,13 +101,52 @@ TEST_F(NoteTest, ReleaseCoversOnlyItsRequestAndThePresentNotes) {
   const RequestId id = submit_image("wrong");
   reject_image(*spool_, "wrong");
   ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
-  reject_image(*spool_, "wrong");
+  reject_image(*spool_, "wrong", "2.2");
   submit_image("wrong");
   EXPECT_EQ(deliver_reports(), Patients());
   ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
   EXPECT_EQ(deliver_reports(), Patients{"wrong"});
   expire_rows();
   expect_lasting_hold();
+}
+
+TEST_F(NoteTest, DuplicateNoteUndoesNoRelease) {
+  reject_image(*spool_, "patient");
+  const RequestId id = submit_image("patient");
+  ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
+  reject_image(*spool_, "patient");
+  EXPECT_EQ(deliver_reports(), Patients{"patient"});
+  reject_image(*spool_, "patient");
+  EXPECT_FALSE(find_study().requests.at(0).stored.is_image_outdated());
+  reject_image(*spool_, "patient", "2.2");
+  EXPECT_TRUE(find_study().requests.at(0).stored.is_image_outdated());
+}
+
+TEST_F(NoteTest, NoteOfAnotherPatientOutdatesNoDeliveredReport) {
+  submit_image("right");
+  ASSERT_EQ(deliver_reports(), Patients{"right"});
+  reject_image(*spool_, "wrong");
+  EXPECT_FALSE(find_study().requests.at(0).stored.is_image_outdated());
+}
+
+TEST_F(NoteTest, ConversionReleasesOnlyAReportThatWasDeliveredAfterItsNote) {
+  const auto convert_former_spool = [&](RequestId id) {
+    change_record(id.to_bytes(), [](wire::SpooledRequest& stored) { stored.clear_released_notes(); });
+    run_in_transaction([](Transaction& transaction) {
+      transaction.execute_statement("DELETE FROM documents WHERE kind = ?1", {kTombstoneDocumentKind});
+      transaction.get_mutable_state().clear_has_converted_tombstones();
+    });
+    reopen_spool();
+    return !find_study().requests.at(0).stored.released_notes().empty();
+  };
+  reject_image(*spool_, "patient");
+  const RequestId id = submit_image("patient");
+  EXPECT_FALSE(convert_former_spool(id));
+  ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
+  ASSERT_EQ(deliver_reports(), Patients{"patient"});
+  EXPECT_TRUE(convert_former_spool(id));
+  reject_image(*spool_, "patient", "2.2");
+  EXPECT_FALSE(convert_former_spool(id));
 }
 
 TEST_F(NoteTest, CorrectionIsRecognisedAfterItsOriginalHasExpired) {

@@ -23,6 +23,21 @@ void bind_stored_selections(Transaction& transaction) {
   store.store_tombstones(transaction, selections);
 }
 
+// No earlier format records a release. But the note has held each report that was delivered after it.
+void restore_releases(Transaction& transaction, const wire::Exclusion& note) {
+  const auto follows_note = [&](const wire::Delivery& delivery) {
+    return delivery.outcome() == wire::REPORT_OUTCOME_DELIVERED && delivery.end_time_us() > note.time_us();
+  };
+  for (RequestRow& row : load_study_rows(transaction, note.identifiers())) {
+    // A later note has set `is_image_outdated`.
+    if (row.stored && !row.stored->is_image_outdated() && !row.get_hold_cause() &&
+        std::ranges::any_of(row.stored->deliveries(), follows_note)) {
+      release_from_notes(transaction, row);
+      save_row(transaction, row);
+    }
+  }
+}
+
 // Advances `last_id`. Returns whether the conversion is complete.
 bool convert_next_exclusions(Transaction& transaction, std::string& last_id) {
   if (transaction.get_state().has_converted_tombstones()) {
@@ -37,6 +52,7 @@ bool convert_next_exclusions(Transaction& transaction, std::string& last_id) {
       store_damaged_note_tombstones(transaction, ids[index]);
     } else if (exclusion.cause() == kRejectionNoteCause) {
       store_note_tombstones(transaction, exclusion);
+      restore_releases(transaction, exclusion);
     }
   }
   if (ids.size() == kConvertedExclusionBatchSize) {
