@@ -363,7 +363,7 @@ TEST_F(Hl7CorrectionTest, RetractionTakesTheLeaseOfItsStudyAndStaysDueUntilItIsA
   }
 }
 
-TEST_F(Hl7CorrectionTest, DISABLED_RequestWithAQueuedRetractionDoesNotExpire) {
+TEST_F(Hl7CorrectionTest, RequestWithAQueuedRetractionDoesNotExpire) {
   const RequestId id = deliver_version("1", 1);
   retract_result(id);
   advance_clock(2 * options_.retention);

@@ -65,15 +65,18 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
 }
 
 // The column `retention_start_us` only finds a candidate. Its record must confirm the expiry, or it repairs the column.
-// A request with an alert stays until that ends. Returns whether the batch was limited by its bytes.
+// A request with an alert or a queued retraction stays until that ends. Returns whether the batch was limited by its
+// bytes.
 bool delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
   const auto now_us = int64_t(transaction.get_clock_us());
   const int64_t limit_us = now_us - int64_t(retention_us);
   const std::vector<std::string> ids = transaction.query_ids(
-      fmt::format("SELECT id FROM requests WHERE retention_start_us < ?1 AND (SELECT 1 FROM identifiers WHERE digest = "
-                  "?3 AND identifiers.id = requests.id) IS NULL AND {} ORDER BY retention_start_us LIMIT ?2",
-                  transaction.get_claim_condition("requests.id")),
-      {uint64_t(limit_us), kMaxExpiredCountPerPurge, compute_mark_digest(transaction, RecheckMark::kMisfiled)});
+      fmt::format(
+          "SELECT id FROM requests WHERE retention_start_us < ?1 AND (SELECT 1 FROM identifiers WHERE digest "
+          "IN (?3, ?4) AND identifiers.id = requests.id LIMIT 1) IS NULL AND {} ORDER BY retention_start_us LIMIT ?2",
+          transaction.get_claim_condition("requests.id")),
+      {uint64_t(limit_us), kMaxExpiredCountPerPurge, compute_mark_digest(transaction, RecheckMark::kMisfiled),
+       compute_identifier_digest(transaction, IdentifierKind::kRetraction, kHl7Destination)});
   const std::span<const std::string> batch = select_first_batch(transaction, ids);
   for (RequestRow& row : load_rows(transaction, batch)) {
     const bool is_unfinished =
