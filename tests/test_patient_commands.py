@@ -85,6 +85,8 @@ def test_stalled_tombstone_volume_stops_no_evaluation(gateway, tmp_path):
         time.sleep(2)  # The spool's maintenance has then run with an unwritten tombstone.
         assert gateway.wait_for_result(submit_scan(gateway))["status"] == "succeeded"
         assert correction.result() == 503
+        erasure = gateway.send_request("/v1/requests/erase", json.dumps({"patient_id": "RIGHT"}))
+        assert (erasure.status, "cannot write tombstone_file" in erasure.json["error"]) == (503, True)
     wait_until(lambda: store_scan(gateway, change_scan(scan, PatientID="RIGHT")) == 200)
 
 
@@ -134,7 +136,7 @@ def test_erasure_refuses_two_people_with_one_id_and_no_local_issuer(gateway, dif
     assert count_matches(gateway, "4711") == 1
 
 
-@pytest.mark.parametrize("command", ["start"])
+@pytest.mark.parametrize("command", ["start", "move"])
 def test_spool_in_a_new_directory_needs_its_tombstone_file(gateway, request, command):
     gateway.store_scans([create_scan(PatientID="ERASED")])
     backup_directory = back_up_spool(gateway)

@@ -8,11 +8,11 @@ cancelled report left, although the tombstone file was intact.
 **Cause.** The file's default path follows `data_directory`, and a missing file is created.
 
 **Fix.** The spool stores each gateway's path. If the default path differs and has no file, the gateway and `spool move` refuse to run, and name
-both. An explicit `tombstone_file` confirms a loss.
+both. An explicit `tombstone_file` confirms a loss. A database is checked only during a restore, since its `data_directory` is optional.
 
 **Rejected.** Reading the stored path. After a second restore of that backup, the latest file is at neither path. A pointer from the former file to
 the new one would solve that, but a trial restore on the same machine would then pass its erasures to the real gateway.
 
-**Cost.** Moving `data_directory` needs the file moved too. A backup from before the upgrade has no path, and is not checked.
+**Cost.** Moving a SQLite spool's `data_directory` needs the file moved too. A backup from before the upgrade has no path, and is not checked.
 
 **Test.** `test_spool_in_a_new_directory_needs_its_tombstone_file`.

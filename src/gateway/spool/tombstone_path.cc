@@ -11,8 +11,13 @@ Status check_tombstone_path(Spool& spool) {
   if (former_path == path) {
     return {};
   }
-  if (std::error_code error;
-      options.is_tombstone_file_default && !former_path.empty() && !std::filesystem::exists(path, error)) {
+  // A SQLite spool in another directory may be a snapshot that nothing recognises. A database is in no directory.
+  TWINFER_ASSIGN_OR_RETURN(const bool may_be_restored,
+                           spool.get_database().run_read([&](Transaction& transaction) -> Result<bool> {
+                             return !spool.is_shared() || transaction.get_state().is_restore_open();
+                           }));
+  if (std::error_code error; may_be_restored && options.is_tombstone_file_default && !former_path.empty() &&
+                             !std::filesystem::exists(path, error)) {
     return make_error(
         ErrorCode::kFailedPrecondition,
         "the default tombstone_file {} is missing, and this spool was used with {}; move the gateway's "

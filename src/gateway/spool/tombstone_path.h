@@ -5,8 +5,8 @@
 
 namespace twinfer::gateway {
 
-// Precedes open_tombstone_file(). kFailedPrecondition if the file's default path has no file, and this gateway has used
-// the spool with another path. Otherwise stores the path in the spool.
+// Precedes open_tombstone_file(). kFailedPrecondition if the spool may be restored, the default path has no file, and
+// this gateway has used the spool with another path. Otherwise stores the path in the spool.
 Status check_tombstone_path(Spool& spool);
 
 }  // namespace twinfer::gateway
