@@ -7,6 +7,7 @@ from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.json_lines import parse_json_lines
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
+from spool_operations import inject_fault, restart_with_library, store_scan
 
 TOKENS = {name: f"secret-of-the-client-{name}" for name in ["ris", "privacy.officer", "token-3"]}
 
@@ -109,3 +110,31 @@ def test_no_client_is_an_administrator_by_default(start_cluster):
         for path in ["requests/find", "requests/cancel", "requests/erase", "canaries/0/readmit"]:
             response = gateway.send_request(f"/v1/{path}", b'{"patient_id": "4711"}')
             assert (response.status, "anonymous is not in http.administrators" in response.json["error"]) == (403, True)
+
+
+def list_outcomes(gateway, action):
+    return [entry["outcome"] for entry in gateway.read_access_entries() if entry["action"] == action]
+
+
+def test_refused_commands_have_entries(run_twinfer, start_cluster, tmp_path):
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
+        scans = [create_scan(index, PatientID=f"P{index}", AccessionNumber="1001") for index in range(2)]
+        gateway.store_scans(scans)
+        for path, body in {
+            "/v1/requests/erase": {"accession_number": "1001"},
+            "/v1/requests/lift": {"patient_id": "P0", "sop_instance_uid": scans[0].SOPInstanceUID},
+            f"/v1/reports/{'0' * 32}/drop": None,
+        }.items():
+            assert gateway.send_request(path, body and json.dumps(body), method="POST").status >= 400
+        assert [list_outcomes(gateway, action) for action in ("erase", "lift", "drop_report")] == [["refused"]] * 3
+
+
+def test_changes_whose_commits_fail_have_entries(run_twinfer, start_cluster, tmp_path):
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
+        restart_with_library(gateway, "disk_fault_shim")
+        with inject_fault(gateway, "disk_fault", "failing"):
+            assert gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST").status == 503
+            assert store_scan(gateway, create_scan()) != 200
+        assert list_outcomes(gateway, "release_reports") == ["ok", "failed"]
+        entries = [entry for entry in gateway.read_access_entries() if entry["outcome"] == "unconfirmed"]
+        assert [(entry["action"], len(entry["request_ids"])) for entry in entries] == [("submit", 1)]

@@ -170,6 +170,9 @@ def test_pixels_survive_a_crash_and_leave_with_the_delivery(run_twinfer, start_c
         overlay, _ = wait_for_instances(gateway, scan)
         assert locate_tints(overlay.pixel_array, WIDTH, HEIGHT)[0] == pytest.approx(SPOT, abs=0.012)
         wait_until(lambda: gateway.get_metric("spool_used_bytes") < 15_000)  # The maps have 3,072 values.
+        actions = [entry["action"] for entry in gateway.read_access_entries()]
+        overlay_count = sum(instance.Modality != "SR" for instance in gateway.pacs.offered_reports)
+        assert actions.count("send_report") >= overlay_count > 1
 
 
 def test_erasure_removes_the_maps_and_the_pixels(run_twinfer, start_cluster_on_each_spool, model, tmp_path):

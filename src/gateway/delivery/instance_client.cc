@@ -46,7 +46,7 @@ class InstanceClient final : public DestinationClient {
                  output, destination_.to_string(), destination_.table_name);
   }
 
-  // The access log has the first instance of `report`.
+  // The access log has the first instance of each attempt.
   Result<bool> store_instance(const ConfirmedReport& confirmed, const LeasedReport& report, DcmDataset& instance) {
     TWINFER_RETURN_IF_ERROR(adapt_instance(confirmed, instance));
     if (confirmed.study != nullptr && destination_.name == kPacsDestination) {
@@ -57,7 +57,7 @@ class InstanceClient final : public DestinationClient {
     if (!check_queue_status(is_current.is_ok() ? Status() : is_current.get_error()) || !*is_current) {
       return false;
     }
-    if (!report.is_report_stored) {
+    if (report.is_report_stored == confirmed.report.is_report_stored) {
       record_access("send_report", {report.record.id});
     }
     TWINFER_RETURN_IF_ERROR(pacs_client_.store_instance(instance, confirmed.response_timeout));

@@ -27,8 +27,12 @@ Result<SearchResult> find_matches_to_change(const RouteContext& context, const H
                                             std::string_view action) {
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, action));
   TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches(context, request));
-  TWINFER_RETURN_IF_ERROR(matches.check_command_order(request.receipt));
-  TWINFER_RETURN_IF_ERROR(matches.check_single_patient());
+  Status status = matches.check_command_order(request.receipt);
+  status = status.is_ok() ? matches.check_single_patient() : status;
+  if (!status.is_ok()) {
+    context.service.get_access_log().record_event(request.caller, {action, matches.list_request_ids(), "refused"});
+    return status.get_error();
+  }
   TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
   TWINFER_RETURN_IF_ERROR(record_selector_change(context.spool.get_database(), selector));
   return matches;
@@ -134,8 +138,8 @@ Status run_logged_change(const RouteContext& context, const HttpRequest& request
     access_log.record_event(request.caller, event);
     is_logged = true;
   });
-  if (!status.is_ok() && is_logged) {
-    access_log.record_event(request.caller, {event.action, event.request_ids, "failed"});
+  if (!status.is_ok()) {
+    access_log.record_event(request.caller, {event.action, event.request_ids, is_logged ? "failed" : "refused"});
   }
   return status;
 }

@@ -27,10 +27,24 @@ Result<bool> parse_flag(const HttpRequest& request, const char* name) {
   return text == "true";
 }
 
-void record_action(const RouteContext& context, const HttpRequest& request, std::string_view action,
-                   std::optional<RequestId> id) {
-  context.service.get_access_log().record_event(request.caller,
-                                                {action, id ? std::vector{*id} : std::vector<RequestId>()});
+// `change_reports` returns the number of changed reports. Its error does not rule out that the change takes effect.
+Result<HttpResponse> run_report_action(const RouteContext& context, const HttpRequest& request, std::string_view action,
+                                       std::optional<RequestId> id,
+                                       const std::function<Result<size_t>()>& change_reports) {
+  size_t report_count = 0;
+  TWINFER_RETURN_IF_ERROR(run_logged_change(context, request,
+                                            {action, id ? std::vector{*id} : std::vector<RequestId>()},
+                                            [&](const std::function<void()>& log_command) -> Status {
+                                              log_command();
+                                              TWINFER_ASSIGN_OR_RETURN(report_count, change_reports());
+                                              return {};
+                                            }));
+  return make_json_response({{"report_count", report_count}});
+}
+
+Result<size_t> count_single_report(const Status& status) {
+  TWINFER_RETURN_IF_ERROR(status);
+  return size_t{1};
 }
 
 HttpResponse make_page_response(Json descriptions) {
@@ -96,9 +110,9 @@ Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& req
                              : check_parameter_names(request, {"cause"}));
   TWINFER_ASSIGN_OR_RETURN(const bool skips_query, parse_flag(request, "skip_query"));
   if (id) {
-    TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().release_hold(*id, request.receipt, skips_query));
-    record_action(context, request, skips_query ? "release_unverified_report" : "release_reports", id);
-    return make_json_response({{"report_count", 1}});
+    return run_report_action(context, request, skips_query ? "release_unverified_report" : "release_reports", id, [&] {
+      return count_single_report(context.service.get_report_queue().release_hold(*id, request.receipt, skips_query));
+    });
   }
   const bool has_cause = request.parameters.contains("cause");
   const HoldCause max_cause = has_cause ? HoldCause::kPossibleReplay : HoldCause::kRestoredSpool;
@@ -106,17 +120,15 @@ Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& req
     return make_error(ErrorCode::kInvalidArgument, "cause is '{:.32}', expected {}", request.get_parameter("cause"),
                       get_name(max_cause));
   }
-  TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().release_all_holds(max_cause));
-  record_action(context, request, "release_reports", id);
-  return make_json_response({{"report_count", report_count}});
+  return run_report_action(context, request, "release_reports", id,
+                           [&] { return context.service.get_report_queue().release_all_holds(max_cause); });
 }
 
 Result<HttpResponse> retry_reports(const RouteContext& context, HttpRequest& request) {
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
-  TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().retry_reports(id));
-  record_action(context, request, "retry_reports", id);
-  return make_json_response({{"report_count", report_count}});
+  return run_report_action(context, request, "retry_reports", id,
+                           [&] { return context.service.get_report_queue().retry_reports(id); });
 }
 
 Result<HttpResponse> drop_report(const RouteContext& context, HttpRequest& request) {
@@ -139,18 +151,17 @@ Result<HttpResponse> drop_destination(const RouteContext& context, HttpRequest& 
                       "destination is '{:.80}', expected one that this gateway's configuration no longer has",
                       destination);
   }
-  TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().drop_destination(destination));
-  record_action(context, request, "drop_report", std::nullopt);
-  return make_json_response({{"report_count", report_count}});
+  return run_report_action(context, request, "drop_report", std::nullopt,
+                           [&] { return context.service.get_report_queue().drop_destination(destination); });
 }
 
 Result<HttpResponse> acknowledge_alert(const RouteContext& context, HttpRequest& request) {
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "acknowledge_alert"));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
-  TWINFER_RETURN_IF_ERROR(acknowledge_copy_alert(context.spool.get_database(), id));
-  record_action(context, request, "acknowledge_alert", id);
-  return make_json_response({{"report_count", 1}});
+  return run_report_action(context, request, "acknowledge_alert", id, [&] {
+    return count_single_report(acknowledge_copy_alert(context.spool.get_database(), id));
+  });
 }
 
 }  // namespace

@@ -211,6 +211,7 @@ std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submissio
       }
       return *std::move(results);
     }
+    record_unconfirmed_requests(submission, requests, results.get_error());
     return Acceptances(requests.size(), results.get_error());
   });
 }
@@ -341,7 +342,24 @@ Result<Acceptance> RequestService::accept_upload(const Submission& submission, B
   }
   TWINFER_RETURN_IF_ERROR(prepare_request(submission, decode_input, request));
   TWINFER_RETURN_IF_ERROR(add_file_identifiers());
-  return spool_->get_admission().add_request(request);
+  Result<Acceptance> acceptance = spool_->get_admission().add_request(request);
+  if (!acceptance.is_ok()) {
+    record_unconfirmed_requests(submission, std::span(&request, 1), acceptance.get_error());
+  }
+  return acceptance;
+}
+
+void RequestService::record_unconfirmed_requests(const Submission& submission, std::span<const NewRequest> requests,
+                                                 const Error& error) {
+  AccessEvent event = {.action = "submit", .outcome = "unconfirmed"};
+  for (const NewRequest& request : requests) {
+    if (request.status.is_ok()) {
+      event.request_ids.push_back(request.record.id);
+    }
+  }
+  if (!event.request_ids.empty() && (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kIoFailure)) {
+    access_log_.record_event(submission.caller, event);
+  }
 }
 
 void RequestService::record_submission(const Submission& submission, const Result<Acceptance>& acceptance,

@@ -133,6 +133,9 @@ class RequestService {
   Result<Acceptance> accept_upload(const Submission& submission, Bytes contents, imaging::FileDecoder* file,
                                    const InputDecoder& decode_input);
   void record_submission(const Submission& submission, const Result<Acceptance>& acceptance, Duration duration);
+  // Logs the ids of `requests` if their commit, which has failed with `error`, may still take effect.
+  void record_unconfirmed_requests(const Submission& submission, std::span<const NewRequest> requests,
+                                   const Error& error);
   std::vector<RequestId> list_watched_ids() const;
   void handle_assignment(WorkAssignment& assignment);
   void poll_receipt_clock();

@@ -55,6 +55,9 @@ void add_log_entry(Json entry, LoggedChanges& changes) {
       !absl::ParseTime(absl::RFC3339_full, entry["time"].get<std::string>(), &time, nullptr)) {
     return;
   }
+  if (entry["outcome"] == "refused" || entry["outcome"] == "denied") {  // The command has not touched the spool.
+    return;
+  }
   const int64_t time_us = absl::ToUnixMicros(time) + 999;  // The log has milliseconds.
   if (entry["action"] == "erase") {
     add_erased_exclusions(entry, time_us, changes.exclusions[entry["request_ids"].dump()]);
