@@ -148,24 +148,21 @@ def refuse_all_reports(gateway):
     gateway.pacs.select_status = lambda _: OUT_OF_RESOURCES
 
 
-def wait_for_deferrals(gateway, count):
+DEFERRAL_CAUSES = "does not have the image|study under|View Position"
+
+
+def wait_for_deferrals(gateway, count, cause_pattern=DEFERRAL_CAUSES):
     """Returns the request ids, once the only queued reports are `count` whose images the PACS has not confirmed."""
 
     def list_deferred_reports():
         reports = gateway.send_request("/v1/reports").json["reports"]
-        are_deferred = all(
-            re.search(
-                "does not have the image|study under|View Position|other pixels|note for the image",
-                report["last_error"] or "",
-            )
-            for report in reports
-        )
+        are_deferred = all(re.search(cause_pattern, report["last_error"] or "") for report in reports)
         return len(reports) == count and are_deferred and [reports]
 
     return [report["request_id"] for report in wait_until(list_deferred_reports, 120)[0]]
 
 
-def deliver_reports(gateway, deferred_count=0):
+def deliver_reports(gateway, deferred_count=0, cause_pattern=DEFERRAL_CAUSES):
     """Returns the Patient IDs in the PACS, once every request has ended and every report is sent, held or deferred."""
     gateway.pacs.select_status = lambda _: SUCCESS
     for request in gateway.send_request("/v1/status").json["recent_requests"]:
@@ -173,5 +170,5 @@ def deliver_reports(gateway, deferred_count=0):
             gateway.wait_for_result(request["request_id"])
     gateway.wait_for_outcomes()
     gateway.send_request("/v1/reports/retry", method="POST")
-    wait_for_deferrals(gateway, deferred_count)
+    wait_for_deferrals(gateway, deferred_count, cause_pattern)
     return sorted({report.PatientID for report in gateway.pacs.stored_reports})

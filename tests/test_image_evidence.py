@@ -169,8 +169,7 @@ def test_report_takes_the_update_of_its_image_although_the_study_has_the_former_
 def test_original_beside_its_forwarded_copy_is_alerted_until_it_is_deleted(site, is_original_delivered):
     """Without a Study Time, only the spool links the two."""
     original = create_patient_scan(StudyTime="")
-    uids = {keyword: uid.generate_uid() for keyword in ("StudyInstanceUID", "SeriesInstanceUID", "SOPInstanceUID")}
-    copy = change_scan(original, PatientID=f"RIGHT-{original.PatientID}", **uids)
+    copy = create_corrected_copy(original)
     if is_original_delivered:
         resources = deliver_scan(site, original)
         deliver_scan(site, copy)
@@ -217,8 +216,46 @@ def test_anonymized_copy_with_retained_uids_stops_no_report(site):
     assert [report.PatientID for report in read_instances(site, scan, "SR")] == [scan.PatientID]
 
 
-def archive_note(site, scan, title, listed_uid):
-    site.archive_instance(change_scan(create_note(scan, title, [listed_uid]), SeriesInstanceUID=uid.generate_uid()))
+def archive_note(site, scan, title, *listed_uids):
+    site.archive_instance(change_scan(create_note(scan, title, listed_uids), SeriesInstanceUID=uid.generate_uid()))
+
+
+def create_corrected_copy(original):
+    uids = {keyword: uid.generate_uid() for keyword in ("StudyInstanceUID", "SeriesInstanceUID", "SOPInstanceUID")}
+    return change_scan(original, PatientID=f"RIGHT-{original.PatientID}", **uids)
+
+
+def test_second_request_does_not_make_an_original_the_later_image(site):
+    site.archive_instance(copy := create_corrected_copy(original := create_patient_scan()))
+    site.archive_instance(original)
+    site.send_to_gateway(original)
+    deliver_scan(site, copy)
+    assert "exposure under another patient" in wait_for_outcome(site, original)
+    request_id = list_requests(site, original)[0]["request_id"]
+    assert site.gateway.send_request(f"/v1/reports/{request_id}/drop", b"").status == 200
+    site.send_to_gateway(original)
+    assert "exposure under another patient" in wait_for_outcome(site, original)
+
+
+@pytest.mark.parametrize("note_receiver", ["pacs", "gateway"])
+def test_rejected_original_stops_no_report_of_its_copy(site, note_receiver):
+    site.archive_instance(original := create_patient_scan())
+    if note_receiver == "pacs":
+        archive_note(site, original, "113037", original.SOPInstanceUID)
+    else:
+        note = encode_dataset(create_note(original, "113037", [original.SOPInstanceUID]))
+        site.gateway.send_request("/dicomweb/studies", note, {"Content-Type": "application/dicom"})
+    deliver_scan(site, create_corrected_copy(original))
+
+
+def test_note_with_a_long_list_raises_an_alert_that_a_person_ends(site):
+    deliver_scan(site, scan := create_patient_scan())
+    archive_note(site, scan, "113037", scan.SOPInstanceUID, *(uid.generate_uid() for _ in range(24)))
+    wait_until(lambda: "a long list" in get_recheck(site, scan).get("alert_detail", ""), 60)
+    request_id = list_requests(site, scan)[0]["request_id"]
+    assert site.gateway.send_request(f"/v1/reports/{request_id}/acknowledge", b"").status == 200
+    wait_for_rechecks(site)
+    assert [get_recheck(site, scan)[key] for key in ("alert", "rejected_instance_uids")] == [None, []]
 
 
 CORRECTIONS = {

@@ -495,6 +495,8 @@ def test_only_an_administrator_sees_the_uids_of_an_alert(start_gateway, browser)
         correct_during_last_store(gateway, scan)
         submit_scan(gateway, scan)
         assert_alerted_without_a_note(gateway, scan)
+        restart_with_frequent_rechecks(gateway)
+        assert_retracted_or_alerted(gateway, scan, obeys_notes=False)
         document = gateway.send_request("/openapi.json").json
         validator = OAS30Validator({"$ref": "#/components/schemas/RecheckedReports"} | document)
         validator.validate(gateway.send_request("/v1/reports/misfiled").json)

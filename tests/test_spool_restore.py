@@ -168,18 +168,25 @@ def test_replayed_history_sends_no_report_that_its_correction_withdrew(gateway, 
     assert deliver_reports(gateway) == []
 
 
+SAME_ANSWER = pytest.mark.xfail(strict=True, raises=OutdatedReportError, reason="C-FIND shows no note and no pixels")
+
+
 @pytest.mark.parametrize(
-    ("kind", "includes_tombstones"),
+    ("kind", "includes_tombstones", "allows_retrieval", "cause"),
     [
-        ("ignored_note", False),
-        ("pixels", False),
-        ("obeyed_note", True),
-        ("ignored_note", True),
-        ("pixels", True),
+        ("ignored_note", False, False, ""),
+        ("pixels", False, False, ""),
+        ("obeyed_note", True, False, "does not have the image"),
+        ("ignored_note", True, True, "note for the image"),
+        ("pixels", True, True, "other pixels"),
+        pytest.param("ignored_note", True, False, "", marks=SAME_ANSWER),
+        pytest.param("pixels", True, False, "", marks=SAME_ANSWER),
     ],
 )
-def test_undeclared_snapshot_sends_no_report_that_a_later_correction_stopped(gateway, kind, includes_tombstones):
-    if includes_tombstones:
+def test_undeclared_snapshot_sends_no_report_that_a_later_correction_stopped(
+    gateway, kind, includes_tombstones, allows_retrieval, cause
+):
+    if allows_retrieval:
         gateway.pacs.allow_retrieval()
     gateway.store_scans([scan := create_scan(PatientID="SAME")])
     (request,) = list_requests(gateway)
@@ -199,7 +206,7 @@ def test_undeclared_snapshot_sends_no_report_that_a_later_correction_stopped(gat
         gateway.tombstone_file.write_bytes(tombstones)
     gateway.cluster.restart_node("gateway0")
     assert [item["request_id"] for item in list_requests(gateway)] == [request["request_id"]]
-    if deliver_reports(gateway, deferred_count=int(includes_tombstones)):
+    if deliver_reports(gateway, deferred_count=int(bool(cause)), cause_pattern=cause):
         raise OutdatedReportError
 
 

@@ -16,6 +16,6 @@
 `test_pixels_that_only_the_pacs_replaces_without_another_attribute_get_no_report` is the expected failure.
 
 **Replaced tests.** Two cases with the kind `rejection_note` expected that Orthanc's note has no effect. They now expect no report, and a retraction. The snapshot
-test's mock now serves C-GET, and its helper knows the two new causes of a deferral. The test of erased values counts one more row, that of the exposure's index.
+test has two new cases with C-GET, and keeps those without as expected failures. The test of erased values counts one more row, that of the exposure's index.
 
 **Cost.** See the design.

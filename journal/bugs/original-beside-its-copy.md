@@ -13,6 +13,10 @@ Study Date and Time, then by its exposure time, and retrieved. See [the design](
 **What failed.** The search needs a key of the STUDY level. An image without a Study Time is not searched, since each report would list a whole day. Nor is a
 copy found that was merged into a study of another time. Both are found if the copy reaches the gateway.
 
+A tester of the fix (a model) found two mistakes. The copy was dated by its first request and the image by its current one, so a resent original counted as later
+(`resent_original_gets_report`, `test_second_request_does_not_make_an_original_the_later_image`). Both now have their first. And an original that a note had rejected deferred its
+copy's report (`rejected_original_defers_right_report`, `test_rejected_original_stops_no_report_of_its_copy`). A rejected image is now no copy.
+
 **Cost.** One query and one row per request. If only the copy reaches the gateway, its right report waits until the original is deleted.
 
 **Test.** `test_original_beside_its_corrected_copy_gets_no_report` was an expected failure for an image without a study time, and still is. It passes for one with a time.

@@ -12,10 +12,10 @@
 moved study would get a report that waits for ever. Rebuilding the report from the stored result: its attributes and preview are erased at the delivery.
 
 The first version resubmitted for every missing report. That is a resend for the image's other models, so with a PACS that returns no report they would have replaced each other's reports
-without end. A request that supersedes another now gets only the alert.
+without end. A tester showed that with one model and a PACS that forwards its studies (`renamed_report_is_sent_repeatedly`). A request that supersedes another now gets only the alert.
 
-**Replaced tests.** Three tests with the default schedule expected the note in the first recheck. They now expect the alert there, with the same instances and no note. Two then
-restart with a short interval and make their former assertions; the third is about who sees the alert.
+**Replaced tests.** Three tests with the default schedule expected the note in the first recheck. They now expect the alert there, with the same instances and no note. They then
+restart with a short interval and make their former assertions.
 
 **Cost.** A wrong report stays 5 to 10 minutes longer. A duplicate after a delivery costs a recheck, and gets a second report in a PACS that changes reports' UIDs. The schedule has
 a further sweep, so the first start rechecks every request.

@@ -14,7 +14,8 @@ queues the HL7 retraction, and sends each DICOM destination a note. A successor'
 retrieved pixels decide. A study that has moved or is gone retracts nothing by itself, since a merge of Patient IDs looks the same. It keeps `copy_orphaned`.
 
 **Cost.** With a PACS that ignores notes, a correction of the pixels now raises `image_absent` until a person deletes the former report. A further destination's note lists
-the overlay even if none was stored there. A note whose list is too long to store names no image, and retracts nothing.
+the overlay even if none was stored there. A note whose list is too long to store names no image, and retracts nothing. A tester (a model) found that it raised no alert either
+(`long_note_leaves_delivered_report`). If the PACS has it, the study's sent results now get `copy_orphaned`, which a person can end (`test_note_with_a_long_list_raises_an_alert_that_a_person_ends`).
 
 **Test.** `test_correction_retracts_the_former_report_and_a_delayed_copy_gets_none` and
 `test_note_that_only_the_gateway_gets_after_the_delivery_retracts_the_result`.

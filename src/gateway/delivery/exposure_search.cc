@@ -59,7 +59,8 @@ Result<std::vector<InstanceUids>> list_simultaneous_images(PacsClient& client, D
 
 // Omits the studies in `known_study_uids`.
 Result<bool> has_unknown_copy(PacsClient& client, ImageRetriever& retriever, const wire::SpooledRequest& stored,
-                              const std::set<std::string>& known_study_uids, std::chrono::seconds timeout) {
+                              const std::set<std::string>& known_study_uids, const RejectionTest& is_rejected,
+                              std::chrono::seconds timeout) {
   const wire::ImageIdentifiers& image = stored.origin().identifiers();
   const auto is_copy = [&](const RetrievedImage& file) {
     const wire::ImageIdentifiers copy = get_image_identifiers(file.attributes);
@@ -75,8 +76,11 @@ Result<bool> has_unknown_copy(PacsClient& client, ImageRetriever& retriever, con
                              list_simultaneous_images(client, *study, image, timeout));
     for (const InstanceUids& uids : candidates) {
       TWINFER_ASSIGN_OR_RETURN(const std::vector<RetrievedImage> files, retriever.retrieve_images(uids));
-      if (std::ranges::any_of(files, is_copy)) {
-        return true;
+      if (const auto file = std::ranges::find_if(files, is_copy); file != files.end()) {
+        TWINFER_ASSIGN_OR_RETURN(const bool has_note, is_rejected(*study, get_image_identifiers(file->attributes)));
+        if (!has_note) {
+          return true;
+        }
       }
     }
   }
@@ -86,19 +90,28 @@ Result<bool> has_unknown_copy(PacsClient& client, ImageRetriever& retriever, con
 }  // namespace
 
 Result<ExposureCopies> find_exposure_copies(PacsClient& client, ImageRetriever& retriever, SpoolDatabase& database,
-                                            const RecheckedRequest& request, std::chrono::seconds timeout) {
+                                            const RecheckedRequest& request, const RejectionTest& is_rejected,
+                                            std::chrono::seconds timeout) {
   ExposureCopies result;
   if (get_exposure_key(request.stored).empty()) {
     return result;
   }
-  TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> copies, load_exposure_copies(database, request));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> copies, load_exposure_requests(database, request));
   // An image has a request for each model and resend, and its first one dates it.
   std::ranges::sort(copies, {}, &RecheckedRequest::event_number);
+  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+  uint64_t first_event_number = request.event_number;
   std::set<std::string> queried_uids;
   std::set<std::string> known_study_uids;
   for (const RecheckedRequest& copy : copies) {
+    const wire::ImageIdentifiers& other = copy.stored.origin().identifiers();
+    if (other.study_instance_uid() == image.study_instance_uid() ||
+        compare_patients(image, other) == PatientComparison::kSame) {
+      first_event_number = std::min(first_event_number, copy.event_number);
+      continue;
+    }
     result.request_ids.push_back(copy.id.to_bytes());
-    ImageQuery query = {.image = copy.stored.origin().identifiers(),
+    ImageQuery query = {.image = other,
                         .timeout = timeout,
                         .retrieve_attributes = std::bind_front(&ImageRetriever::retrieve_attributes, &retriever)};
     if (!queried_uids.insert(query.image.study_instance_uid() + '\\' + query.image.sop_instance_uid()).second) {
@@ -107,13 +120,14 @@ Result<ExposureCopies> find_exposure_copies(PacsClient& client, ImageRetriever& 
     TWINFER_ASSIGN_OR_RETURN(const ImageVerdict verdict, query_image(client, query));
     if (verdict.state == ImageState::kPresent) {
       known_study_uids.insert(query.image.study_instance_uid());
-      result.has_copy = true;
-      result.may_be_original |= copy.event_number >= request.event_number;
+      TWINFER_ASSIGN_OR_RETURN(const bool has_note, is_rejected(*verdict.study, query.image));
+      result.has_copy |= !has_note;
+      result.may_be_original |= !has_note && copy.event_number >= first_event_number;
     }
   }
   if (!result.may_be_original) {
-    TWINFER_ASSIGN_OR_RETURN(result.may_be_original,
-                             has_unknown_copy(client, retriever, request.stored, known_study_uids, timeout));
+    TWINFER_ASSIGN_OR_RETURN(result.may_be_original, has_unknown_copy(client, retriever, request.stored,
+                                                                      known_study_uids, is_rejected, timeout));
     result.has_copy |= result.may_be_original;
   }
   return result;

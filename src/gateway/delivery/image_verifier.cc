@@ -4,6 +4,7 @@
 
 #include "gateway/core/image_identifiers.h"
 #include "gateway/rendering/rejection_note.h"
+#include "gateway/spool/rejection_notes.h"
 #include "imaging/dicom/dataset.h"
 #include "imaging/dicom/views.h"
 
@@ -69,8 +70,10 @@ Result<std::optional<ImageVerdict>> find_rejection(PacsClient& client, ImageRetr
         return std::optional(create_conflict("the PACS has a rejection note for the image"));
       }
       if (uids.contains(imaging::kAllInstances)) {
-        return std::optional(
-            ImageVerdict{ImageState::kConflicting, "the PACS has a rejection note that may list the image", true});
+        return std::optional(ImageVerdict{.state = ImageState::kConflicting,
+                                          .cause = "the PACS has a rejection note that may list the image",
+                                          .has_image = true,
+                                          .may_be_rejected = true});
       }
     }
   }
@@ -117,8 +120,17 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
     TWINFER_RETURN_IF_ERROR(is_contradicted ? Status() : mark_contradicted(database_, request.id));
     return RecheckVerdict{*std::move(conflict)};
   }
+  const auto is_rejected = [&](DcmDataset& study, const wire::ImageIdentifiers& copy) -> Result<bool> {
+    TWINFER_ASSIGN_OR_RETURN(const auto rejection,
+                             find_rejection(client, retriever, study, {.image = copy, .timeout = query.timeout}));
+    if (rejection && !rejection->may_be_rejected) {
+      return true;
+    }
+    return database_.run_read(
+        [&](Transaction& transaction) -> Result<bool> { return is_image_rejected(transaction, copy); });
+  };
   TWINFER_ASSIGN_OR_RETURN(ExposureCopies copies,
-                           find_exposure_copies(client, retriever, database_, request, query.timeout));
+                           find_exposure_copies(client, retriever, database_, request, is_rejected, query.timeout));
   return RecheckVerdict{std::move(verdict), std::move(copies)};
 }
 

@@ -31,6 +31,7 @@ struct ImageVerdict {
   // and the accession number only where they are confirmed updates.
   std::unique_ptr<DcmDataset> study;
   bool has_other_pixels = false;  // Without `has_image`: the instance is there, under its patient.
+  bool may_be_rejected = false;  // With `has_image`: a rejection note of the study has a list that is too long to read.
 };
 
 inline InstanceUids get_instance_uids(const wire::ImageIdentifiers& image) {

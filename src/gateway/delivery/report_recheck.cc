@@ -128,6 +128,13 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   } else if (verdict.state == ImageState::kPresent) {
     TWINFER_ASSIGN_OR_RETURN(state, check_report_exists(context, request, state));
   }
+  if (verdict.may_be_rejected && !request.stored.report_reference().empty() &&
+      state.alert() == RecheckState::ALERT_NONE) {
+    state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
+    state.set_alert_detail(
+        "a rejection note with a long list may reject the image; if it does, remove the result at "
+        "each destination, and then acknowledge this alert");
+  }
   if (verdict.copies.has_copy && state.alert() == RecheckState::ALERT_NONE) {
     state.set_alert(RecheckState::ALERT_DUPLICATE_EXPOSURE);
     state.set_alert_detail(

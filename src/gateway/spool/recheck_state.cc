@@ -1,6 +1,5 @@
 #include "gateway/spool/recheck_state.h"
 
-#include "gateway/core/image_identifiers.h"
 #include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
@@ -72,7 +71,7 @@ Result<std::vector<RecheckedRequest>> read_rechecked_requests(SpoolDatabase& dat
   });
 }
 
-Result<std::vector<RecheckedRequest>> load_exposure_copies(SpoolDatabase& database, const RecheckedRequest& request) {
+Result<std::vector<RecheckedRequest>> load_exposure_requests(SpoolDatabase& database, const RecheckedRequest& request) {
   const std::string key = get_exposure_key(request.stored);
   if (key.empty()) {
     return std::vector<RecheckedRequest>();
@@ -81,14 +80,7 @@ Result<std::vector<RecheckedRequest>> load_exposure_copies(SpoolDatabase& databa
     std::vector<std::string> ids =
         list_indexed_ids(transaction, IdentifierKind::kExposure, key, "", kMaxExposureCopyCount);
     std::erase(ids, request.id.to_bytes());
-    std::vector<RecheckedRequest> copies = load_undamaged_requests(transaction, ids);
-    const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
-    std::erase_if(copies, [&](const RecheckedRequest& copy) {
-      const wire::ImageIdentifiers& other = copy.stored.origin().identifiers();
-      return other.study_instance_uid() == image.study_instance_uid() ||
-             compare_patients(image, other) == PatientComparison::kSame;
-    });
-    return copies;
+    return load_undamaged_requests(transaction, ids);
   });
 }
 

@@ -34,8 +34,8 @@ Result<std::vector<RecheckedRequest>> load_study_requests(SpoolDatabase& databas
 // Those of `ids` that the spool has.
 Result<std::vector<RecheckedRequest>> read_rechecked_requests(SpoolDatabase& database,
                                                               std::span<const std::string> ids);
-// The requests, also pending ones, that have the exposure of `request` under another patient and other UIDs.
-Result<std::vector<RecheckedRequest>> load_exposure_copies(SpoolDatabase& database, const RecheckedRequest& request);
+// The other requests, also pending ones, that have the exposure of `request`.
+Result<std::vector<RecheckedRequest>> load_exposure_requests(SpoolDatabase& database, const RecheckedRequest& request);
 // Sets wire::SpooledRequest::is_contradicted.
 Status mark_contradicted(SpoolDatabase& database, RequestId id);
 
