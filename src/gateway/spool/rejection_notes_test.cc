@@ -141,6 +141,7 @@ TEST_F(NoteTest, ConversionReleasesOnlyAReportThatWasDeliveredAfterItsNote) {
   };
   reject_image(*spool_, "patient");
   const RequestId id = submit_image("patient");
+  end_pending_requests();
   EXPECT_FALSE(convert_former_spool(id));
   ASSERT_TRUE(spool_->get_reports().release_hold(id).is_ok());
   ASSERT_EQ(deliver_reports(), Patients{"patient"});
