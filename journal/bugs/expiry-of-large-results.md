@@ -11,6 +11,8 @@ further batches for 250 ms. The start expires nothing.
 
 **Rejected.** Deleting without loading: only the authenticated record can confirm an expiry.
 
+**Still open.** The gateway now starts and serves, but the second script still printed a peak of 3,683 MiB (one run), whose cause is not analysed.
+
 **Cost.** One transaction more per second, and one round trip for each batch.
 
 **Test.** `SpoolLimitsTest.ExpiryOfLargeResultsWritesLessThanTheReserveOfTheLog`.
