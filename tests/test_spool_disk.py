@@ -326,6 +326,9 @@ def test_restored_request_that_had_succeeded_never_shows_failed(gateway):
         wait_until(lambda: gateway.send_request(f"/v1/requests/{request_id}").json.get("status") != "pending", 120)
         response = gateway.send_request(f"/v1/requests/{request_id}")
         assert (response.status, "was succeeded" in response.json["error"]) == (410, True)
+        assert [item["request_id"] for item in gateway.send_request("/v1/requests/lost").json["requests"]] == [
+            request_id
+        ]
 
 
 @contextlib.contextmanager

@@ -8,7 +8,11 @@
 
 **Fix.** [The request log](../request-log.md).
 
+An independent tester of this fix (a model) found that a success that could not be repeated was not listed, which is fixed. It also found that
+a gateway can evaluate a request that had failed before the gateway with that log entry has started. That is a known issue.
+
 **The script.** It demands `succeeded` for both requests, and so the lost results themselves, which no copy has. With the fix both answer 410.
+That tester agreed, also for `restore_command_meets_standby`, which expects 404. Its copies of both, which accept 410, hold.
 `tests/test_lost_requests.py` replaces it: no confirmed request answers 404 or shows another final status.
 
 **Tests.** That file, on both databases, and the former expected failure `test_restored_request_that_had_succeeded_never_shows_failed`.

@@ -12,17 +12,17 @@ Result<HttpResponse> describe_lost_requests(const RouteContext& context, HttpReq
   TWINFER_RETURN_IF_ERROR(check_administrator(context, request, kAction));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"after"}));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> after_id, parse_after_id(request));
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<LostRequest> requests,
+  TWINFER_ASSIGN_OR_RETURN(const LostRequestPage page,
                            list_lost_requests(context.spool.get_database(), after_id, kMaxLostRequestCount));
   Json descriptions = Json::array();
   AccessEvent event = {kAction};
-  for (const LostRequest& lost : requests) {
+  for (const LostRequest& lost : page.requests) {
     event.request_ids.push_back(lost.id);
     descriptions.push_back(
         {{"request_id", lost.id.to_hex()}, {"last_status", get_name(lost.state)}, {"time", format_time(lost.time)}});
   }
   context.service.get_access_log().record_event(request.caller, event);
-  const Json next_id = requests.size() == kMaxLostRequestCount ? descriptions.back()["request_id"] : Json();
+  const Json next_id = page.last_id ? Json(page.last_id->to_hex()) : Json();
   return make_json_response({{"requests", std::move(descriptions)}, {"next_after", next_id}});
 }
 

@@ -11,6 +11,8 @@ namespace {
 
 // The key is the request's id in hexadecimal, and the value a wire::LostRequest.
 constexpr std::string_view kLostRequestKind = "lost request";
+// Likewise, for a request that had succeeded and is pending again. It is lost only if it then fails.
+constexpr std::string_view kRepeatedRequestKind = "repeated request";
 // Its one document is a wire::LostRequest with the time at which the last loss was found.
 constexpr std::string_view kLastLossKind = "last loss";
 constexpr size_t kLogEntryBatchSize = 256;
@@ -57,6 +59,8 @@ void restore_logged_outcome(Transaction& transaction, const RequestLogEntry& ent
   if (entry.state == RequestState::kSucceeded) {
     row->stored->set_has_lost_success(true);
     row->stored->set_is_outcome_lost(true);
+    DocumentStore::store_document(transaction, kRepeatedRequestKind, entry.id.to_hex(),
+                                  serialize_lost_request({entry.id, entry.state, entry.time}));
   } else if (row->pending) {
     end_request(transaction, *row,
                 Error{ErrorCode::kDataLoss, "the request had failed before a restore of the spool; submit it again"});
@@ -83,19 +87,21 @@ LogBatchOutcome apply_log_batch(Transaction& transaction, const TombstoneStore& 
   const WallTime restore_time(WallTime::duration(transaction.get_state().restore_time_us()));
   LogBatchOutcome outcome;
   bool is_batch_whole = true;
+  bool has_repetition = false;
   for (size_t index = 0; index < entries.size(); ++index) {
     const RequestLogEntry& entry = entries[index];
     const bool is_absent = rows[index].empty();
     const bool lacks_outcome = !is_absent && rows[index][0][0].integer == 0 && entry.state != RequestState::kPending;
     if (lacks_outcome) {
       restore_logged_outcome(transaction, entry);
+      has_repetition = true;
     } else if (is_absent && now < entry.expiry_time && now - entry.time < retention &&
                !tombstones.is_request_erased(entry.id.to_bytes())) {
       outcome.new_loss_count += size_t(store_lost_request(transaction, entry));
     }
     is_batch_whole &= !is_absent && !lacks_outcome;
   }
-  if (outcome.new_loss_count > 0) {
+  if (outcome.new_loss_count > 0 || has_repetition) {
     DocumentStore::store_document(transaction, kLastLossKind, "", serialize_lost_request({.time = now}));
   }
   const bool follows_restore =
@@ -104,12 +110,18 @@ LogBatchOutcome apply_log_batch(Transaction& transaction, const TombstoneStore& 
   return outcome;
 }
 
+bool has_request_failed(Transaction& transaction, RequestId id) {
+  const std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
+  return row && row->stored && RequestState(row->stored->state()) == RequestState::kFailed;
+}
+
 void delete_expired_losses(Transaction& transaction, Duration retention) {
   const std::optional<LostRequest> last_loss =
       parse_lost_request({}, DocumentStore::load_document(transaction, kLastLossKind, ""));
   if (last_loss && get_database_time(transaction) - last_loss->time > retention) {
-    DocumentStore::remove_documents_before(transaction, kLostRequestKind, "g");
-    DocumentStore::remove_documents_before(transaction, kLastLossKind, "g");
+    for (const std::string_view kind : {kLostRequestKind, kRepeatedRequestKind, kLastLossKind}) {
+      DocumentStore::remove_documents_before(transaction, kind, "g");  // Above every hexadecimal key.
+    }
   }
 }
 
@@ -152,18 +164,31 @@ Result<std::optional<LostRequest>> find_lost_request(SpoolDatabase& database, Re
   });
 }
 
-Result<std::vector<LostRequest>> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
-                                                    size_t max_count) {
-  return database.run_read([&](Transaction& transaction) -> Result<std::vector<LostRequest>> {
-    std::vector<LostRequest> requests;
-    for (const auto& [key, document] : DocumentStore::load_documents(
-             transaction, kLostRequestKind, after_id ? after_id->to_hex() + '0' : "", std::nullopt, max_count)) {
+Result<LostRequestPage> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
+                                           size_t max_count) {
+  return database.run_read([&](Transaction& transaction) -> Result<LostRequestPage> {
+    const auto load_page = [&](std::string_view kind) {
+      return DocumentStore::load_documents(transaction, kind, after_id ? after_id->to_hex() + '0' : "", std::nullopt,
+                                           max_count);
+    };
+    std::map<std::string, std::string> documents = load_page(kLostRequestKind);
+    const std::map<std::string, std::string> repeated_documents = load_page(kRepeatedRequestKind);
+    documents.insert(repeated_documents.begin(), repeated_documents.end());
+    LostRequestPage page;
+    size_t document_count = 0;
+    for (const auto& [key, document] : documents) {
       TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(key));
-      if (const std::optional<LostRequest> request = parse_lost_request(id, document)) {
-        requests.push_back(*request);
+      const std::optional<LostRequest> request = parse_lost_request(id, document);
+      if (request && !database.get_tombstones().is_request_erased(id.to_bytes()) &&
+          (!repeated_documents.contains(key) || has_request_failed(transaction, id))) {
+        page.requests.push_back(*request);
+      }
+      if (++document_count == max_count) {
+        page.last_id = id;
+        break;
       }
     }
-    return requests;
+    return page;
   });
 }
 

@@ -6,7 +6,8 @@
 
 namespace twinfer::gateway {
 
-// A confirmed request that the spool lacks, although it is neither expired nor erased.
+// A confirmed request that the spool lacks, although it is neither expired nor erased, or whose success it could not
+// repeat.
 struct LostRequest {
   RequestId id;
   RequestState state = RequestState::kPending;  // The last one that any gateway has logged.
@@ -18,9 +19,14 @@ struct LostRequest {
 Status apply_request_log(SpoolDatabase& database, RequestLog& log);
 
 Result<std::optional<LostRequest>> find_lost_request(SpoolDatabase& database, RequestId id);
-// Up to `max_count`, in the order of their ids.
-Result<std::vector<LostRequest>> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
-                                                    size_t max_count);
+
+struct LostRequestPage {
+  std::vector<LostRequest> requests;  // In the order of their ids.
+  std::optional<RequestId> last_id;   // Precedes the next page. Absent on the last one.
+};
+
+Result<LostRequestPage> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
+                                           size_t max_count);
 
 // On a thread of its own, applies `log` after each restore that the running gateway sees, and deletes its expired
 // entries. The references outlive the result.
