@@ -2,15 +2,12 @@
 
 import contextlib
 import json
-import re
 import signal
 import sqlite3
-import subprocess
 
 import pytest
-from conftest import REPOSITORY, wait_until
+from conftest import wait_until
 from gateway_client import Gateway
-from harness.postgres import query_database
 from small_models import compile_linear_model, write_scans
 from spool_operations import run_spool_command
 from test_gateway_resends import take_snapshot
@@ -123,24 +120,3 @@ def test_gateway_confirms_no_scan_while_its_request_log_cannot_be_written(gatewa
         wait_until(lambda: gateway.send_request("/v2/health/ready").status == 503, 60)
         assert read_status(gateway, request_id) == "succeeded"
     wait_until(lambda: gateway.submit_scan(gateway.scan).status == 202, 60)
-
-
-def test_documented_restore_reaches_the_primary(replicated_postgres, tmp_path):
-    text = " ".join((REPOSITORY / "docs/guides/spool.md").read_text().split())
-    dump_command, restore_command = (
-        re.search(rf"`([^`]*{name} [^`]*FILE URL)`", text)[1] for name in ["pg_dump", "psql"]
-    )
-    url = replicated_postgres.create_database()
-    addresses = [replicated_postgres.address, replicated_postgres.standby.address]
-    primary_url = url.replace(",".join(addresses), addresses[0])
-    standby_first_url = url.replace(",".join(addresses), ",".join(reversed(addresses)))
-    query_database(primary_url, "CREATE TABLE spool AS SELECT 1 AS revision")
-
-    def run_command(command, database_url):
-        command = command.replace("FILE URL", '"$1" "$2"')
-        subprocess.run(["bash", "-c", command, "bash", tmp_path / "dump", database_url], check=True)
-
-    run_command(dump_command, primary_url)
-    query_database(primary_url, "UPDATE spool SET revision = 2")
-    run_command(restore_command, standby_first_url)
-    assert query_database(primary_url, "SELECT revision FROM spool").strip() == "1"

@@ -8,4 +8,4 @@
 
 **Fix.** The guide's command asks for a writable server, and stops at the first error.
 
-**Test.** `test_documented_restore_reaches_the_primary`, which runs the guide's command.
+**Test.** `tests/test_spool_dump.py`, which runs the guide's commands with the standby first in the URL.
