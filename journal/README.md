@@ -112,6 +112,8 @@ mechanism's formulas and rules.
 - [One bounded cache for large buffers](buffer-cache.md)
 - [Bounding a plan's memory](plan-memory.md)
 - [Large networks: where the time goes, and which exports compile](large-networks.md)
+- [An output's kind and position](output-kinds.md)
+- [Findings that calibration lacks](rare-findings.md)
 - [Choosing a dealer, and when an order fails](dealer-selection.md)
 
 ## Scheduling
@@ -154,13 +156,16 @@ mechanism's formulas and rules.
 - [Query the PACS before each report](pacs-query.md)
 - [Rechecking and retracting reports](report-rechecks.md)
 - [Tombstones](tombstones.md)
+- [Rejection notes as tombstones](notes-as-tombstones.md)
+- [The image is the evidence](image-evidence.md)
+- [Accounting for confirmed requests across a restore](request-log.md)
 - [An overlay's text: no identifier, and the same work for every result](overlay-text-cells.md)
 - [A token on loopback](loopback-tokens.md)
 - [Three limits of the gateway that stay](gateway-limits-left.md)
 - [One decision function, and no estimate of a correction](gateway-decisions.md)
 - [Concurrent transactions on a shared spool, and one decoding per image](concurrent-spool.md)
 - [One queue per destination, for DICOM and HL7](destinations.md)
-- [A study's priority from the PACS](study-priority.md)
+- [A message can only raise a priority](study-priority.md)
 - [Audit of the closed list of wrong answers](wrong-answer-audit.md)
 - [Counts by device, and a test for drift](drift.md)
 - [The CPU time of a large image in the gateway](gateway-image-cost.md)
