@@ -284,6 +284,22 @@ def test_correction_that_only_orthanc_has_stops_or_retracts_the_result(site, kin
         assert read_instances(site, scan, "SR") == []
 
 
+def test_release_from_a_note_does_not_cover_a_later_one_that_only_the_pacs_has(site):
+    scan = create_patient_scan()
+    note = change_scan(create_note(scan, "113037", [scan.SOPInstanceUID]), SeriesInstanceUID=uid.generate_uid())
+    site.archive_instance(note)
+    site.gateway.send_request("/dicomweb/studies", encode_dataset(note), {"Content-Type": "application/dicom"})
+    site.archive_instance(scan)
+    site.send_to_gateway(scan)
+    release_path = f"/v1/reports/{list_requests(site, scan)[0]['request_id']}/release"
+    wait_until(lambda: site.gateway.send_request(release_path, b"").status == 200)
+    assert wait_for_outcome(site, scan) == "delivered"
+    wait_for_rechecks(site)
+    assert site.receiver.find_retractions(scan) == []
+    archive_note(site, scan, "113037", scan.SOPInstanceUID)
+    wait_until(lambda: site.receiver.find_retractions(scan), 60)
+
+
 def test_note_that_only_the_gateway_gets_after_the_delivery_retracts_the_result(site):
     deliver_scan(site, scan := create_patient_scan())
     note = encode_dataset(create_note(scan, "113037", [scan.SOPInstanceUID]))

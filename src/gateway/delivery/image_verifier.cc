@@ -50,8 +50,9 @@ std::optional<ImageVerdict> compare_files(const std::vector<RetrievedImage>& fil
 }
 
 // Absent unless a rejection note in `study` may list the image. A PACS that ignores notes still returns such an image.
-Result<std::optional<ImageVerdict>> find_rejection(PacsClient& client, ImageRetriever& retriever, DcmDataset& study,
-                                                   const ImageQuery& query) {
+Result<std::optional<ImageVerdict>> find_rejection(
+    PacsClient& client, ImageRetriever& retriever, DcmDataset& study, const ImageQuery& query,
+    const std::function<bool(const std::string& note_uid)>& is_overruled = nullptr) {
   std::vector<std::string> series_uids;
   if (client.offers_retrieval()) {
     TWINFER_ASSIGN_OR_RETURN(series_uids, list_series_uids(client, study, "KO", query.timeout));
@@ -61,7 +62,7 @@ Result<std::optional<ImageVerdict>> find_rejection(PacsClient& client, ImageRetr
                              retriever.retrieve_selections(query.image.study_instance_uid(), series_uid));
     for (const imaging::DicomAttributes& note : selections) {
       // A note under another patient rejects the former version of a corrected image.
-      if (!is_wrong_patient_note(note) ||
+      if (!is_wrong_patient_note(note) || (is_overruled && is_overruled(normalize_identifier(note.sop_instance_uid))) ||
           compare_patients(get_image_identifiers(note), query.image) == PatientComparison::kDifferent) {
         continue;
       }
@@ -113,8 +114,11 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
     conflict = compare_files(files, request, query.image, config_.filter.approved_views);
   }
   // An administrator who releases a report has overruled its notes.
-  if (!conflict && !request.stored.skips_query() && request.stored.released_notes().empty()) {
-    TWINFER_ASSIGN_OR_RETURN(conflict, find_rejection(client, retriever, *verdict.study, query));
+  if (!conflict && !request.stored.skips_query()) {
+    const auto is_overruled = [&](const std::string& note_uid) {
+      return is_released_from_note(database_.get_tombstones(), request.stored, note_uid);
+    };
+    TWINFER_ASSIGN_OR_RETURN(conflict, find_rejection(client, retriever, *verdict.study, query, is_overruled));
   }
   if (conflict) {
     TWINFER_RETURN_IF_ERROR(is_contradicted ? Status() : mark_contradicted(database_, request.id));

@@ -178,6 +178,9 @@ bool store_note_tombstones(Transaction& transaction, const wire::Exclusion& note
     KeyedNote entry = create_entry(store.get_digest_key());
     is_duplicate = false;
     entry.tombstone.set_counter(note.time_us());
+    if (note.submission_count() <= 1) {  // A converted exclusion of several notes has only the last one's UID.
+      entry.tombstone.mutable_patient()->set_sop_instance_uid(entry.compute_digest("UID", study.sop_instance_uid()));
+    }
     merge_tombstone(tombstones, entry.tombstone);
     tombstones.merge(derive_originals(entry, study_rows));
     // An erasure shows that the note's patient had the image, as the erased request did.
@@ -222,6 +225,21 @@ bool is_report_rejected(Transaction& transaction, const RequestRow& row) {
   return std::ranges::any_of(list_rejecting_notes(transaction, row.get_image()), [&](const std::string& note) {
     return std::ranges::count(row.stored.value().released_notes(), note) == 0;
   });
+}
+
+bool is_released_from_note(const TombstoneStore& store, const wire::SpooledRequest& request,
+                           const std::string& note_uid) {
+  for (const std::string& id : request.released_notes()) {
+    for (const wire::Tombstone& note : store.find_tombstones(wire::Tombstone::REJECTION_NOTE, id)) {
+      const std::string& digest = note.patient().sop_instance_uid();
+      if (digest.empty() || std::ranges::any_of(store.list_digest_keys(), [&](const std::string& digest_key) {
+            return KeyedNote{.digest_key = digest_key}.compute_digest("UID", note_uid) == digest;
+          })) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 void release_from_notes(Transaction& transaction, RequestRow& row) {

@@ -23,6 +23,9 @@ bool store_rejected_originals(Transaction& transaction, const wire::ImageIdentif
 bool is_image_rejected(Transaction& transaction, const wire::ImageIdentifiers& image);
 // The same for a request, without the notes from which it is released.
 bool is_report_rejected(Transaction& transaction, const RequestRow& row);
+// For a note in the PACS. Also true if the request is released from a note whose own UID is unknown. Does not block.
+bool is_released_from_note(const TombstoneStore& store, const wire::SpooledRequest& request,
+                           const std::string& note_uid);
 // Releases only this request, and only from the present notes. The caller saves `row`.
 void release_from_notes(Transaction& transaction, RequestRow& row);
 
