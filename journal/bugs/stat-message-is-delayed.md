@@ -26,6 +26,9 @@
 | Another message is unanswered | 6.9, 30.0 | 0.36, 1.01 |
 | Another gateway lacks the PACS | Not all within 100 s | 0.23, 0.64 |
 
+A second run, after connections had got their maximum age, had maxima of 0.09, 0.11, 0.14, 1.03 and 0.31 s. In bursts of 30 scans beside a gateway without the PACS, the slowest of 600 messages took 3.4 s with the
+whole deployment on two cores, and 6.0 s on one.
+
 **Cost.** Each new association for queries costs two more commits, and a slow destination needs one for each report. With `max_connection_count = 1`, an unanswered message still delays the others.
 
 **Test.** `tests/test_hl7_delays.py`, and `LargeStudyDelaysNoOtherMessage`.
