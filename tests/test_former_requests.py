@@ -48,6 +48,8 @@ def start_gateway(start_cluster):
         def restart_with_spool(release):
             cluster.kill_node("gateway0")
             shutil.rmtree(gateway.data_directory)
+            for path in gateway.tombstone_file.parent.glob(f"{gateway.tombstone_file.name}*"):
+                path.unlink()  # An earlier test's erasures and request log would apply to the same stored requests.
             shutil.copytree(DATA_DIRECTORY / release, gateway.data_directory)
             (gateway.data_directory / "spool.key").write_text(key)
             gateway.pacs.index.add_instances(LATIN_SCAN, *UNIDENTIFIED_SCANS, *MISFILED_SCANS)
