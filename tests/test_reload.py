@@ -294,3 +294,17 @@ def test_a_node_notifies_systemd_only_once_it_listens(cluster, twinfer_binary, t
                 assert cluster.get_metric("dealer0", "twinfer_ready") == 1
             finally:
                 process.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a refused reload applies no revocation")
+def test_a_refused_reload_applies_the_added_revocations(cluster, run_twinfer, tmp_path):
+    former_file = cluster.directory / "former.toml"
+    former_file.write_text(cluster.file.read_text())
+    prefix = cluster.directory / "credentials/hospital0"
+    serial_number = json.loads(run_twinfer("certificate", "show", f"{prefix}.crt", "--json").stdout)["serial_number"]
+    edit_file(cluster.file, "name = 'hospital0'", rf"\g<0>\nrevoked_serial_numbers = ['{serial_number}']")
+    edit_file(cluster.file, r"round_trip_ms = .*", "round_trip_ms = 500")
+    assert "refused the reload" in cluster.run_command("reload", check=False).stderr
+    flags = ["--cluster", former_file, "--certificate", f"{prefix}.crt", "--private-key", f"{prefix}.key"]
+    if run_twinfer("infer", write_scans(tmp_path / "scans", 1), "--model", "linear", *flags, check=False).returncode == 0:
+        pytest.fail("the revoked certificate gets a result")

@@ -184,6 +184,7 @@ class InferRun {
           .version_id = version_->id,
           .status = input.is_ok() ? client::RequestStatus::kRefused : client::RequestStatus::kFailed,
           .result = input.is_ok() ? *outage_ : input.get_error()};
+      settle_refused_scans();  // After a pause, this scan may have had the last open request.
       finish_scan(index, {.fields = describe_response(scan, version_->manifest, response, age)});
       return;
     }

@@ -328,6 +328,15 @@ Status run_status(const StatusOptions& options) {
     return make_error(ErrorCode::kUnavailable, "{} servers lack the share of a version that other servers have",
                       server_count);
   }
+  const auto lacks_active_share = [](const NodeQuery& node) {
+    return !node.is_draining && is_ready(node) &&
+           std::ssize(node.status->plan_digests()) - node.status->inactive_versions_size() <
+               node.status->active_model_names_size();
+  };
+  if (const auto server_count = std::ranges::count_if(nodes, lacks_active_share); server_count > 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} servers lack the share of an active version; its vendor must publish it again", server_count);
+  }
   return {};
 }
 

@@ -165,7 +165,14 @@ void ModelResolver::refute_records(const Server& server, const Query& query, con
 void ModelResolver::restore_records(const std::vector<wire::SignedRecord>& records) {
   follows_all_names_ = true;
   wire::ModelAnswer stored;
-  stored.mutable_records()->Add(records.begin(), records.end());
+  // The first record decides a name's owner, and a former owner's retirements stay in the storage.
+  const auto is_activation = [](const wire::SignedRecord& signed_record) {
+    const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
+    return record.is_ok() && record->kind == model::RecordKind::kActivation;
+  };
+  std::vector<wire::SignedRecord> ordered_records = records;
+  std::ranges::stable_partition(ordered_records, is_activation);
+  stored.mutable_records()->Add(ordered_records.begin(), ordered_records.end());
   std::ignore = add_records(stored);  // A stored record may have been revoked since.
 }
 

@@ -47,6 +47,23 @@ std::deque<std::pair<wire::SignedRecord, RecordSource>> list_new_records(const w
   return records;
 }
 
+// The names that have different owners in `own` and `offered`. This server rejects the other owner's restriction and
+// retirements, so it must not store that owner's shares.
+std::set<std::string> list_disputed_names(const wire::ModelInventory& own, const wire::ModelInventory& offered) {
+  std::map<std::string, std::string> owners;
+  for (const wire::NameState& state : own.names()) {
+    owners.emplace(state.model_name(), state.owner());
+  }
+  std::set<std::string> names;
+  for (const wire::NameState& state : offered.names()) {
+    const std::string& owner = owners[state.model_name()];
+    if (!owner.empty() && !state.owner().empty() && owner != state.owner()) {
+      names.insert(state.model_name());
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 ModelReplicator::ModelReplicator(EventLoop& loop, transport::Network& network, RandomSource& random,
@@ -235,10 +252,13 @@ void ModelReplicator::copy_next_item() {
 // and a retired one last.
 void ModelReplicator::copy_next_share() {
   std::map<std::tuple<size_t, bool, bool, ModelVersionId>, const wire::StoredVersion*> candidates;
+  wire::ModelInventory own;
+  store_.get_records().list_records(own, /*vendor_organisation=*/std::nullopt);
+  const std::set<std::string> disputed_names = list_disputed_names(own, round_->offered);
   for (const wire::StoredVersion& version : round_->offered.versions()) {
     const auto version_id = ModelVersionId::parse_bytes(version.version_id());
-    if (version_id.is_ok() && store_.get_shares().lacks_version(version.model_name(), *version_id) &&
-        version.share_byte_count() > 0 &&
+    if (version_id.is_ok() && !disputed_names.contains(version.model_name()) &&
+        store_.get_shares().lacks_version(version.model_name(), *version_id) && version.share_byte_count() > 0 &&
         (!version.is_retired() || store_.get_shares().is_retained(version.model_name(), *version_id))) {
       const bool is_active = store_.get_records().is_activated(version.model_name(), *version_id);
       candidates[{failure_counts_[*version_id], !is_active, version.is_retired(), *version_id}] = &version;

@@ -418,7 +418,7 @@ Status ClientService::check_attempt(const model_store::StoredModel& model, bool 
                       payload_bytes, expected_bytes);
   }
   if (get_share_bytes(model) > server_.get_receive_memory_bytes()) {
-    return make_error(ErrorCode::kInvalidArgument, "the input share has {} bytes; the memory limit allows {}",
+    return make_error(ErrorCode::kResourceExhausted, "the input share has {} bytes; the memory limit allows {}",
                       get_share_bytes(model), server_.get_receive_memory_bytes());
   }
   return {};
