@@ -76,6 +76,16 @@ def test_row_of_an_image_that_was_corrected_under_new_uids_is_named(site, tmp_pa
     assert [row["patient_id"] for row in read_rows(output)] == ["WRONG", "RIGHT"]
 
 
+def test_row_of_an_image_that_a_correction_has_moved_to_another_date_is_named(site, tmp_path):
+    instance_id = archive_scan(site, scan := create_scan(StudyDate="20240510", PatientID="MISDATED"))
+    run_study(site, "20240510", output := tmp_path / "study.csv")
+    delete_instance(site, instance_id)
+    scan.PatientID, scan.StudyDate = "REDATED", "20240610"
+    archive_scan(site, scan)
+    result = run_study(site, "20240510", output, check=False)
+    assert result.returncode == 1 and f"{scan.SOPInstanceUID}: the PACS no longer has" in result.stderr
+
+
 def test_findings_of_stored_results_follow_the_current_threshold(run_twinfer, start_cluster, tmp_path):
     write_spot_scans(scans := tmp_path / "validation", seed=1)
     with start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0) as cluster:

@@ -6,11 +6,14 @@
 
 **Cause.** The fraction is meant for the records between two exports' times, but nothing required a later export to have them.
 
-**Fix.** The index keeps the time of its newest export. A record that was unmatched before an audit is due if the lacking party's export is newer
-than that time. If it stays unmatched, that audit fails, and later ones list it as lost until an export has it.
+**Fix.** The index keeps the time of its newest export. A record that was unmatched before an audit is due if all of the lacking party's
+exports are newer than that time. If it stays unmatched, that audit fails, and later ones list it as lost until an export has it.
 
 **Rejected.** Counting audits instead of times: a repeated audit, or the late addition of an omitted export, would have declared records lost.
 Comparing the two exports' times without an index: the operators' clocks may differ by more than the exports do.
+
+**What failed.** The first version dated a merged export by its newest source. An independent tester of this fix (a model) added one server's late export, and
+another pair's record was declared lost (`late_export_declares_records_lost`, `ALateExportOfAnotherServerMakesNoRecordLost`).
 
 **Cost.** Audit index format 2. A single audit with a fraction still cannot verify the records that it excuses.
 

@@ -7,6 +7,7 @@ a reviewer of the manual (a model).
 |---|---|---|
 | A run for February deleted January's rows with an unapproved description | All such rows were removed at the start | A new row is appended, and only then supersedes the former |
 | An image that the PACS had corrected kept its former patient | A row's existence was enough | The study's attributes are queried. A difference retrieves the image again, and a selected row without an image fails the run |
+| So did one that a correction had moved to another date, as an independent tester of that fix (a model) found | Only the image's existence was checked | Its study's attributes are compared too |
 | Findings had the thresholds of the first submission, under the current header | They were copied from the stored result | They follow from the scores, and a file that contradicts the thresholds is not resumed |
 | A changed file without a UID got a second row under another spelling of its path | [A row did not identify it](study-path-spelling.md) | The column `resolved_path` |
 

@@ -20,14 +20,20 @@ constexpr storage::SqliteFormat kExportFormat = {.name = "ledger export",
 struct MergedSources {
   SqliteDatabase database;
   bool is_incremental = false;
-  uint64_t time_us = 0;  // Of the newest source.
-  ExportTimes export_times_us{};
+  std::optional<ExportPeriod> period;  // Of all sources.
+  ExportPeriods export_periods;
 };
 
 struct SourceSummary {
   uint64_t format_version = 0;
-  uint64_t time_us = 0;  // Of its export, or the current time for a ledger.
+  ExportPeriod period;  // The current time for a ledger.
 };
+
+void extend_period(const ExportPeriod& addition, std::optional<ExportPeriod>& period) {
+  const ExportPeriod current = period.value_or(addition);
+  period = {std::min(current.first_time_us, addition.first_time_us),
+            std::max(current.last_time_us, addition.last_time_us)};
+}
 
 bool is_incremental_export(uint64_t format_version) {
   return format_version == 4 || format_version == kLedgerExportFormatVersion;
@@ -60,13 +66,14 @@ Result<SourceSummary> attach_source(SqliteDatabase& database, const std::filesys
                                                              : read_format_version(database, "ledger", kExportFormat));
   if (is_ledger) {
     const auto now = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now());
-    return SourceSummary{version, uint64_t(now.time_since_epoch().count())};
+    const auto now_us = uint64_t(now.time_since_epoch().count());
+    return SourceSummary{version, {now_us, now_us}};
   }
   if (version >= 3) {
     TWINFER_RETURN_IF_ERROR(check_row_counts(database));
   }
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t time_us, verify_export_summary(database, version));
-  return SourceSummary{version, time_us};
+  TWINFER_ASSIGN_OR_RETURN(const ExportPeriod period, verify_export_summary(database, version));
+  return SourceSummary{version, period};
 }
 
 Status read_previous_export(SqliteDatabase& database, const std::filesystem::path& path) {
@@ -102,7 +109,7 @@ Status merge_source(MergedSources& merged, const std::filesystem::path& path, bo
   TWINFER_ASSIGN_OR_RETURN(const SourceSummary source, attach_source(database, path, is_ledger));
   const uint64_t version = source.format_version;
   merged.is_incremental |= is_ledger ? has_cursors : is_incremental_export(version);
-  merged.time_us = std::max(merged.time_us, source.time_us);
+  extend_period(source.period, merged.period);
   const auto select_uses = [&](const UseTable& table) {
     return !is_ledger ? fmt::format("SELECT {} FROM ledger.{}", table.columns, table.name)
                       : std::string(has_cursors ? table.incremental_query : table.ledger_query);
@@ -129,8 +136,8 @@ Status merge_source(MergedSources& merged, const std::filesystem::path& path, bo
         party_query);
     TWINFER_ASSIGN_OR_RETURN(const uint64_t party,
                              database.query_integer(fmt::format("SELECT coalesce(({}), -1)", party_query)));
-    if (party < merged.export_times_us.size()) {
-      merged.export_times_us[party] = std::max(merged.export_times_us[party], source.time_us);
+    if (party < merged.export_periods.size()) {
+      extend_period(source.period, merged.export_periods[party]);
     }
   }
   return database.run_script(script + "COMMIT; DETACH ledger");
@@ -209,7 +216,7 @@ Status write_export(MergedSources& merged, const std::filesystem::path& path) {
         table.name)));
   }
   const uint64_t version = kExportFormat.version - (merged.is_incremental ? 0 : 1);
-  TWINFER_RETURN_IF_ERROR(write_export_summary(database, version, merged.time_us));
+  TWINFER_RETURN_IF_ERROR(write_export_summary(database, version, merged.period.value_or(ExportPeriod())));
   TWINFER_RETURN_IF_ERROR(database.run_script(
       fmt::format("PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}", kExportFormat.magic, version)));
   // A failed or interrupted export leaves no file that a merge would read.
@@ -241,7 +248,7 @@ Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sour
   if (index_path.empty() || unattributed_count > 0) {
     return count_uses(merged.database);
   }
-  const Result<AuditReport> report = update_audit_index(index_path, merged.database, merged.export_times_us);
+  const Result<AuditReport> report = update_audit_index(index_path, merged.database, merged.export_periods);
   return report.is_ok() ? report : add_context(report.get_error(), fmt::format("index {}", index_path.string()));
 }
 

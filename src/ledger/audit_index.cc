@@ -88,16 +88,21 @@ Status copy_uses(const UseTable& table, SqliteDatabase& merged, SqliteDatabase& 
       {}, insert_row);
 }
 
-// Lists the unmatched records that this audit's exports must match, since those are newer than any that showed them.
-Status select_due_records(SqliteDatabase& index, const ExportTimes& export_times_us) {
+// Lists the unmatched records that this audit's exports must match, since all of a party's are newer than any before.
+Status select_due_records(SqliteDatabase& index, const ExportPeriods& export_periods) {
   TWINFER_ASSIGN_OR_RETURN(const uint64_t previous_time_us, index.query_integer("SELECT time_us FROM newest_export"));
-  const int newer_parties =
-      (export_times_us[0] > previous_time_us ? 1 : 0) | (export_times_us[1] > previous_time_us ? 2 : 0);
+  unsigned newer_parties = 0;
+  uint64_t newest_time_us = previous_time_us;
+  for (size_t party = 0; party < export_periods.size(); ++party) {
+    const ExportPeriod period = export_periods[party].value_or(ExportPeriod());
+    newer_parties |= unsigned{period.first_time_us > previous_time_us} << party;
+    newest_time_us = std::max(newest_time_us, period.last_time_us);
+  }
   TWINFER_RETURN_IF_ERROR(index.run_script(
       fmt::format("CREATE TEMP TABLE due_records AS SELECT session_id, sequence_number FROM {} WHERE parties | {} = 3 "
                   "EXCEPT SELECT * FROM lost_records",
                   kUnmatchedUses, newer_parties)));
-  return index.run_statement("UPDATE newest_export SET time_us = max(time_us, ?)", {std::ranges::max(export_times_us)});
+  return index.run_statement("UPDATE newest_export SET time_us = ?", {newest_time_us});
 }
 
 Status add_lost_records(SqliteDatabase& index) {
@@ -143,10 +148,10 @@ Result<AuditReport> read_totals(SqliteDatabase& index) {
 }  // namespace
 
 Result<AuditReport> update_audit_index(const std::filesystem::path& path, SqliteDatabase& merged,
-                                       const ExportTimes& export_times_us) {
+                                       const ExportPeriods& export_periods) {
   TWINFER_ASSIGN_OR_RETURN(SqliteDatabase index, open_index(path));
   TWINFER_RETURN_IF_ERROR(index.run_transaction([&]() -> Status {
-    TWINFER_RETURN_IF_ERROR(select_due_records(index, export_times_us));
+    TWINFER_RETURN_IF_ERROR(select_due_records(index, export_periods));
     for (const UseTable& table : kUseTables) {
       TWINFER_RETURN_IF_ERROR(copy_uses(table, merged, index));
     }

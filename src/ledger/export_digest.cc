@@ -10,8 +10,9 @@ constexpr uint64_t kFirstVersionWithSummary = 5;
 
 // Each step hashes the previous digest and one row, so the memory is constant.
 Result<model::Digest> compute_export_digest(storage::SqliteDatabase& database, std::string_view schema_name,
-                                            uint64_t format_version, uint64_t time_us) {
-  model::Digest digest = model::compute_digest({model::view_as_bytes(fmt::format("{} {}", format_version, time_us))});
+                                            uint64_t format_version, const ExportPeriod& period) {
+  model::Digest digest = model::compute_digest(
+      {model::view_as_bytes(fmt::format("{} {} {}", format_version, period.first_time_us, period.last_time_us))});
   for (const UseTable& table : kUseTables) {
     std::string text;
     TWINFER_RETURN_IF_ERROR(database.run_statement(
@@ -32,30 +33,32 @@ Result<model::Digest> compute_export_digest(storage::SqliteDatabase& database, s
 
 }  // namespace
 
-Status write_export_summary(storage::SqliteDatabase& database, uint64_t format_version, uint64_t time_us) {
-  TWINFER_ASSIGN_OR_RETURN(const model::Digest digest,
-                           compute_export_digest(database, "temp", format_version, time_us));
-  TWINFER_RETURN_IF_ERROR(database.run_script("CREATE TEMP TABLE summary (time_us, digest)"));
-  return database.run_statement("INSERT INTO temp.summary VALUES (?, ?)", {time_us, Bytes(digest)});
+Status write_export_summary(storage::SqliteDatabase& database, uint64_t format_version, const ExportPeriod& period) {
+  TWINFER_ASSIGN_OR_RETURN(const model::Digest digest, compute_export_digest(database, "temp", format_version, period));
+  TWINFER_RETURN_IF_ERROR(database.run_script("CREATE TEMP TABLE summary (first_time_us, last_time_us, digest)"));
+  return database.run_statement("INSERT INTO temp.summary VALUES (?, ?, ?)",
+                                {period.first_time_us, period.last_time_us, Bytes(digest)});
 }
 
-Result<uint64_t> verify_export_summary(storage::SqliteDatabase& database, uint64_t format_version) {
+Result<ExportPeriod> verify_export_summary(storage::SqliteDatabase& database, uint64_t format_version) {
   // The version may be the damaged part.
   TWINFER_ASSIGN_OR_RETURN(const uint64_t table_count,
                            database.query_integer("SELECT count(*) FROM ledger.sqlite_schema WHERE name = 'summary'"));
   if (table_count == 0 && format_version < kFirstVersionWithSummary) {
-    return uint64_t{0};
+    return ExportPeriod();
   }
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t time_us, database.query_integer("SELECT time_us FROM ledger.summary"));
+  ExportPeriod period;
+  TWINFER_ASSIGN_OR_RETURN(period.first_time_us, database.query_integer("SELECT first_time_us FROM ledger.summary"));
+  TWINFER_ASSIGN_OR_RETURN(period.last_time_us, database.query_integer("SELECT last_time_us FROM ledger.summary"));
   TWINFER_ASSIGN_OR_RETURN(const model::Digest digest,
-                           compute_export_digest(database, "ledger", format_version, time_us));
+                           compute_export_digest(database, "ledger", format_version, period));
   TWINFER_ASSIGN_OR_RETURN(
       const uint64_t match_count,
       database.query_integer("SELECT count(*) FROM ledger.summary WHERE digest = ?", {Bytes(digest)}));
   if (match_count != 1) {
     return Error{ErrorCode::kDataLoss, "its rows differ from its digest, so it is damaged or edited; copy it again"};
   }
-  return time_us;
+  return period;
 }
 
 }  // namespace twinfer::ledger

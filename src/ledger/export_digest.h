@@ -5,11 +5,16 @@
 
 namespace twinfer::ledger {
 
-// Adds it to the export in the schema `temp`.
-Status write_export_summary(storage::SqliteDatabase& database, uint64_t format_version, uint64_t time_us);
+// When the oldest and the newest ledger of an export were read. Both are 0 if its format has no summary.
+struct ExportPeriod {
+  uint64_t first_time_us = 0;
+  uint64_t last_time_us = 0;
+};
 
-// For the export in the schema `ledger`. Returns its time, or 0 if its format has no summary. kDataLoss if it is
-// damaged.
-Result<uint64_t> verify_export_summary(storage::SqliteDatabase& database, uint64_t format_version);
+// Adds it to the export in the schema `temp`.
+Status write_export_summary(storage::SqliteDatabase& database, uint64_t format_version, const ExportPeriod& period);
+
+// For the export in the schema `ledger`. kDataLoss if it is damaged.
+Result<ExportPeriod> verify_export_summary(storage::SqliteDatabase& database, uint64_t format_version);
 
 }  // namespace twinfer::ledger

@@ -243,14 +243,25 @@ class PacsStudyRun {
           !(listed_study_uids_.contains(uids->study_instance_uid) || selectors.contains(row.at(selector_column)))) {
         continue;
       }
-      const Result<bool> is_present = has_pacs_image(send_query_, *uids);
+      const Result<bool> is_present = has_image_of_row(*uids, row);
       check_search(name, is_present.is_ok() ? Status() : is_present.get_error());
       if (is_present.is_ok() && !*is_present) {
         ++absent_count;
-        scorer_.print_error(name, {ErrorCode::kNotFound, "the PACS no longer has the image of this row"});
+        scorer_.print_error(
+            name, {ErrorCode::kNotFound, "the PACS no longer has the image with this row's patient, order and date"});
       }
     }
     return absent_count;
+  }
+
+  // A correction may have moved the image out of this run's selection.
+  Result<bool> has_image_of_row(const gateway::InstanceUids& uids, const StudyRow& row) {
+    TWINFER_ASSIGN_OR_RETURN(const bool is_present, has_pacs_image(send_query_, uids));
+    if (!is_present) {
+      return false;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const auto studies, read_study_attributes(send_query_, uids.study_instance_uid));
+    return std::ranges::none_of(studies, [&](const auto& study) { return has_conflicting_attributes(row, study); });
   }
 
   void check_search(const std::string& subject, const Status& status) {
