@@ -1,12 +1,10 @@
 #include "gateway/delivery/delivery_service.h"
 
 #include <absl/strings/escaping.h>
-#include <spdlog/spdlog.h>
 
 #include "gateway/delivery/report_rechecker.h"
 #include "gateway/delivery/report_sender.h"
 #include "gateway/delivery/retraction_sender.h"
-#include "gateway/spool/destination_quota.h"
 
 namespace twinfer::gateway {
 
@@ -61,21 +59,6 @@ bool DeliveryService::has_destination(const std::string& name) const {
   return std::ranges::count(config_.destinations, name, &Destination::name) > 0;
 }
 
-void DeliveryService::enforce_quota(const std::string& destination, size_t report_count,
-                                    const std::stop_token& stop_token) {
-  while (report_count > 0 && !stop_token.stop_requested()) {
-    const Result<std::vector<RequestId>> ids = drop_excess_reports(spool_, destination, report_count);
-    if (!ids.is_ok() || ids->empty()) {
-      return;
-    }
-    for (const RequestId& id : *ids) {
-      spdlog::error("the spool is full and {} is down, so the report of request {} for it is dropped",
-                    absl::CHexEscape(destination), id.to_hex());
-    }
-    report_count -= ids->size();
-  }
-}
-
 // Also counts the reports of a destination that the configuration no longer has, or whose sender has not started.
 void DeliveryService::monitor_backlogs(const std::stop_token& stop_token) {
   constexpr Duration kPollInterval = std::chrono::seconds(2);
@@ -99,7 +82,6 @@ void DeliveryService::monitor_backlogs(const std::stop_token& stop_token) {
       overdue_count.Set(double(spool_.get_reports().get_overdue_count()));
       for (const auto& [name, backlog] : *backlogs) {
         names.insert(name);
-        enforce_quota(name, backlog.report_count, stop_token);
       }
       for (const std::string& name : names) {  // No key authenticates a name, so it may have any bytes.
         report_counts.Add({{"destination", absl::CHexEscape(name)}}).Set(double((*backlogs)[name].report_count));

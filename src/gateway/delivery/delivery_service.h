@@ -35,8 +35,6 @@ class DeliveryService {
   bool has_destination(const std::string& name) const;
 
  private:
-  // See drop_excess_reports().
-  void enforce_quota(const std::string& destination, size_t report_count, const std::stop_token& stop_token);
   void monitor_backlogs(const std::stop_token& stop_token);
 
   const DicomConfig& config_;
