@@ -4,6 +4,7 @@ A script exits with 1 if the promise is broken, with 0 if it holds, and with 2 i
 it leaves the trigger out.
 """
 
+import os
 import subprocess
 import sys
 
@@ -32,3 +33,31 @@ def test_promise_holds(name):
     if "BROKEN" not in result.stdout and result.returncode != 0:
         raise RuntimeError(result.stdout + result.stderr)
     assert result.returncode == 0, result.stdout
+
+
+class BrokenPromiseError(Exception):
+    pass
+
+
+SLOW_SCRIPTS = sorted(
+    path for path in REPOSITORY.glob("tests/known_issues/*/*.py") if not path.stem.endswith(("_support", "_site"))
+)
+
+
+@pytest.mark.slow_known_issue
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError)
+@pytest.mark.parametrize("path", SLOW_SCRIPTS, ids=lambda path: path.stem)
+def test_open_bug_is_fixed(path, shared_data):
+    directories = os.pathsep.join(str(REPOSITORY / name) for name in ["tests", "bench/gateway"])
+    result = subprocess.run(
+        [sys.executable, "-B", path],
+        cwd=REPOSITORY,
+        env=os.environ | {"PYTHONPATH": directories},
+        capture_output=True,
+        text=True,
+        timeout=900,
+    )
+    verdict = result.stdout.rstrip().rpartition("\n")[2]
+    if result.returncode == 1 and verdict.startswith(("BROKEN", "FAULT")):
+        raise BrokenPromiseError(verdict)
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -17,11 +17,13 @@ STAGES = {
     "asan": ("asan", "the C++ tests and the gateway's tests under ASan and UBSan"),
     "tsan": ("tsan", "the multi-threaded C++ tests under TSan"),
     "fuzz": ("fuzz", "each fuzz target for FUZZ_SECONDS (default: 20)"),
+    "known_issues": ("release", "the slow expected failures, which no group includes"),
     "lint": ("incremental", "clang-format, clang-tidy, ruff, mypy and shellcheck"),
 }
+GROUPED_STAGES = [stage for stage in STAGES if stage != "known_issues"]
 STAGE_GROUPS = {
-    "release": [stage for stage, (preset, _) in STAGES.items() if preset == "release"],
-    "all": list(STAGES),
+    "release": [stage for stage in GROUPED_STAGES if STAGES[stage][0] == "release"],
+    "all": GROUPED_STAGES,
 }
 PHASES = ("throughput", "processes", "tests")
 

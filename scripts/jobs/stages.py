@@ -32,6 +32,7 @@ ASAN_PYTEST_TARGETS = ["twinfer", "render_image", "write_test_model"]
 ASAN_PYTEST_FILES = [f"tests/test_{name}.py" for name in ("gateway_http", "gateway_dicom", "dicom_images")]
 # A throughput test runs up to eight generating servers, and expects them to keep up with a fixed load.
 CORES_PER_THROUGHPUT_WORKER = 10
+CORES_PER_KNOWN_ISSUE = 4
 MAX_PYTEST_WORKER_COUNT = 20
 MAX_CLANG_TIDY_JOB_COUNT = 64
 PYTEST_DURATION_S = 1000
@@ -168,7 +169,16 @@ class Stages:
                 return [job]
             case "system":
                 worker_count = min(math.ceil(self.core_count * 2 / 3), MAX_PYTEST_WORKER_COUNT)
-                return [self.create_pytest_job(stage, worker_count, "-m", "not needs_free_cores", "tests")]
+                return [
+                    self.create_pytest_job(
+                        stage, worker_count, "-m", "not (needs_free_cores or slow_known_issue)", "tests"
+                    )
+                ]
+            case "known_issues":
+                worker_count = max(1, self.core_count // CORES_PER_KNOWN_ISSUE)
+                return [
+                    self.create_pytest_job(stage, worker_count, "--disjoint-cores", "-m", "slow_known_issue", "tests")
+                ]
             case "asan":
                 job = self.create_pytest_job(stage, min(self.core_count, len(ASAN_PYTEST_FILES)), *ASAN_PYTEST_FILES)
                 command = [*SANITIZER_PREFIX, f"TWINFER_BINARY={REPOSITORY}/build/asan/bin/twinfer", *job.command]
