@@ -383,7 +383,7 @@ def test_move_names_the_path_for_the_sqlite_key_and_keeps_equal_idempotency_keys
 def test_move_refuses_a_row_that_differs_from_its_indexes_until_the_spool_is_recovered(gateways, column, byte_index):
     moving, shared = gateways
     request_ids = [moving.submit_scan(moving.scans[0]).json["request_id"] for _ in range(BATCH_SIZE + 1)]
-    version = [moving.wait_for_result(request_id) for request_id in request_ids][0]["model_version"]
+    (version,) = {moving.wait_for_result(request_id)["model_version"] for request_id in request_ids}
     moving.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
     path, damaged_id = moving.data_directory / "spool.sqlite", request_ids[BATCH_SIZE - 1]
     contents = bytearray(path.read_bytes())
