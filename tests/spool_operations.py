@@ -166,7 +166,9 @@ def deliver_reports(gateway, deferred_count=0, cause_pattern=DEFERRAL_CAUSES):
     """Returns the Patient IDs in the PACS, once every request has ended and every report is sent, held or deferred."""
     gateway.pacs.select_status = lambda _: SUCCESS
     for request in gateway.send_request("/v1/status").json["recent_requests"]:
-        if request["status"] == "pending":
+        if "an earlier result of this request remains valid" in request.get("error", ""):
+            assert gateway.send_request(f"/v1/requests/{request['request_id']}").status in (200, 410)
+        else:
             gateway.wait_for_result(request["request_id"])
     gateway.wait_for_outcomes()
     gateway.send_request("/v1/reports/retry", method="POST")
