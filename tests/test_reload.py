@@ -296,7 +296,6 @@ def test_a_node_notifies_systemd_only_once_it_listens(cluster, twinfer_binary, t
                 process.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a refused reload applies no revocation")
 def test_a_refused_reload_applies_the_added_revocations(cluster, run_twinfer, tmp_path):
     former_file = cluster.directory / "former.toml"
     former_file.write_text(cluster.file.read_text())
@@ -306,5 +305,8 @@ def test_a_refused_reload_applies_the_added_revocations(cluster, run_twinfer, tm
     edit_file(cluster.file, r"round_trip_ms = .*", "round_trip_ms = 500")
     assert "refused the reload" in cluster.run_command("reload", check=False).stderr
     flags = ["--cluster", former_file, "--certificate", f"{prefix}.crt", "--private-key", f"{prefix}.key"]
-    if run_twinfer("infer", write_scans(tmp_path / "scans", 1), "--model", "linear", *flags, check=False).returncode == 0:
-        pytest.fail("the revoked certificate gets a result")
+    scans = write_scans(tmp_path / "scans", 1)
+    assert run_twinfer("infer", scans, "--model", "linear", "--deadline-s", 5, *flags, check=False).returncode != 0
+    prefix = prefix.with_name("hospital1")
+    flags = ["--cluster", former_file, "--certificate", f"{prefix}.crt", "--private-key", f"{prefix}.key"]
+    run_twinfer("infer", scans, "--model", "linear", *flags)

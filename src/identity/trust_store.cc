@@ -301,6 +301,29 @@ TrustStore TrustStore::replace_servers(std::set<Identity> servers) const {
   return store;
 }
 
+std::optional<TrustStore> TrustStore::add_revocations(const TrustStore& other) const {
+  TrustStore store = *this;
+  store.chain_cache_ = std::make_shared<ChainCache>();
+  bool has_changed = false;
+  const auto add_serial_numbers = [&](std::set<std::string>& target, const std::set<std::string>& source) {
+    for (const std::string& serial_number : source) {
+      has_changed |= target.insert(serial_number).second;
+    }
+  };
+  add_serial_numbers(store.revoked_unique_serial_numbers_, other.revoked_unique_serial_numbers_);
+  for (Authority& authority : store.authorities_) {
+    const auto source = std::ranges::find(other.authorities_, authority.organisation, &Authority::organisation);
+    if (source == other.authorities_.end()) {
+      continue;
+    }
+    add_serial_numbers(authority.revoked_serial_numbers, source->revoked_serial_numbers);
+    if (source->revokes_listed_ca.has_value() && !authority.revokes_listed_ca.value_or(false)) {
+      has_changed |= std::exchange(authority.revokes_listed_ca, source->revokes_listed_ca) != source->revokes_listed_ca;
+    }
+  }
+  return has_changed ? std::optional(std::move(store)) : std::nullopt;
+}
+
 std::set<Role> TrustStore::get_roles(const std::string& organisation) const {
   const auto authority = std::ranges::find(authorities_, organisation, &Authority::organisation);
   return authority == authorities_.end() ? std::set<Role>() : authority->roles;

@@ -46,6 +46,8 @@ class TrustStore final : public SignatureVerifier {
 
   // A copy that lists `servers` in place of this store's servers.
   TrustStore replace_servers(std::set<Identity> servers) const;
+  // A copy that also has the revocations of `other`. Empty if `other` adds none.
+  std::optional<TrustStore> add_revocations(const TrustStore& other) const;
   std::set<Role> get_roles(const std::string& organisation) const;
 
   // The SHA-256 fingerprints of the public keys of the organisation's CAs, in hexadecimal.

@@ -9,6 +9,7 @@
 #include "base/buffer_cache.h"
 #include "base/system_event_loop.h"
 #include "base/worker_pool.h"
+#include "config/table_reader.h"
 #include "node/node_http_server.h"
 #include "node/node_log.h"
 #include "node/node_metrics.h"
@@ -151,8 +152,25 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
     return {};
   }
 
+  // A revocation must not wait for the correction of an unrelated change.
+  Status apply_added_revocations() {
+    TWINFER_ASSIGN_OR_RETURN(config::TableReader table, config::TableReader::open_file(config_.path));
+    TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(table.read_path("cluster_file")));
+    if (auto trust_store = config_.cluster.trust_store.add_revocations(cluster.trust_store)) {
+      TWINFER_RETURN_IF_ERROR(network_->replace_credentials(*credentials_, *trust_store));
+      config_.cluster.trust_store = *std::move(trust_store);
+      verifier_.set_trust_store(config_.cluster.trust_store);
+      service_->apply_cluster(config_.cluster);
+      spdlog::warn("applied only the added revocations of cluster file {}", cluster.digest);
+    }
+    return {};
+  }
+
   void handle_reload() {
     const Status outcome = reload_configuration();
+    if (const Status status = outcome.is_ok() ? Status() : apply_added_revocations(); !status.is_ok()) {
+      spdlog::error("cannot apply the cluster file's revocations: {}", status.get_error().message);
+    }
     metrics_.count_reload(outcome.is_ok());
     status_.set_reload_count(status_.reload_count() + 1);
     status_.set_reload_error(outcome.is_ok() ? "" : replace_invalid_utf8(outcome.get_error().message));
