@@ -126,6 +126,15 @@ def test_second_replication_client_needs_no_replay_by_a_verified_standby(hospita
 
 def test_gateway_confirms_nothing_if_the_url_names_no_synchronous_standby(hospital, tmp_path):
     primary, gateway = hospital.primary, hospital.gateways[0]
+    for standby_names, lacks_standby in (("", 1), ("*", 0)):
+        primary.set_standby_names(standby_names)
+        wait_until(lambda: gateway.submit_scan(hospital.scans[0]).status == 202, 60)
+        wait_until(
+            lambda expected=lacks_standby: (
+                hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == expected
+            ),
+            60,
+        )
     hospital.cluster.kill_node("gateway0")
     gateway.config_file.write_text(gateway.config_file.read_text().replace(f",{primary.standby.address}", ""))
     primary.set_standby_names("")
@@ -183,7 +192,9 @@ def test_two_standbys_keep_every_confirmed_scan_on_two_machines_through_successi
         request_ids = confirm_scans()
         set_upstream(first, "")  # It still answers queries.
         wait_until(lambda: query_database(primary.url, "SELECT count(*) FROM pg_stat_replication") == "1")
-        request_ids += confirm_scans()
+        responses = [gateway.submit_scan(hospital.scans[0]) for _ in range(3)]
+        assert [response.status for response in responses] == [202] * 3
+        request_ids += [response.json["request_id"] for response in responses]
 
         primary.stop_server()
         set_upstream(first, second.url)

@@ -300,10 +300,24 @@ class PostgresConnection final : public SqlConnection {
     }
     is_replicated_ = false;
     standby_process_id_ = 0;
-    if (standby_ == nullptr) {
+    if (standby_ == nullptr || standby_->host_index_ != *first_standby_index_) {  // A sibling has left that standby.
       standby_ = std::make_unique<PostgresConnection>(hosts_, /*selects_standby=*/true, first_standby_index_);
       is_history_verified_ = false;
     }
+    Status status = verify_standby(replication);
+    for (size_t standby_count = 1; !status.is_ok() && status_.is_ok() && standby_count + 1 < hosts_.size();
+         ++standby_count) {
+      is_history_verified_ = false;
+      status = verify_standby(replication);
+    }
+    TWINFER_RETURN_IF_ERROR(status);
+    is_replicated_ = true;
+    standby_process_id_ = sole_process_id;
+    return {};
+  }
+
+  // After a failure, `standby_` connects to the next host.
+  Status verify_standby(const SqlRow& replication) {
     const Result<uint64_t> position = standby_->wait_for_value(kStandbyPositionQuery, replication[kLogPosition].integer,
                                                                "it has not received the commit");
     if (!position.is_ok()) {
@@ -320,8 +334,6 @@ class PostgresConnection final : public SqlConnection {
       }
       is_history_verified_ = true;
     }
-    is_replicated_ = true;
-    standby_process_id_ = sole_process_id;
     return {};
   }
 
