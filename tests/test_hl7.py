@@ -248,13 +248,14 @@ def test_backlog_reaches_a_receiver_with_an_unusual_habit(gateway, stopped_recei
 
 @pytest.mark.parametrize("occasion", ["at once", "while idle", "with the next message"])
 def test_refusal_after_the_commit_is_listed_and_a_resend_gets_another_message(gateway, receiver, occasion):
-    scan, refusals = create_scan(), []
+    scan, refusals, is_delivered = create_scan(), [], threading.Event()
 
     def commit_and_refuse(message):
         refusals.append(format_acknowledgement(get_control_id(message), "AE", "ERR|||204^Testpatient is unknown|E"))
         commit = format_acknowledgement(get_control_id(message), "CA")
         if occasion == "while idle":
             receiver.write_to_last_connection(commit)
+            is_delivered.wait(120)
             time.sleep(1)  # Above the time after which the gateway ends an idle connection.
             return refusals[0]
         return commit + (refusals[0] if occasion == "at once" else b"")
@@ -262,8 +263,10 @@ def test_refusal_after_the_commit_is_listed_and_a_resend_gets_another_message(ga
     refusal_count = gateway.get_metric("hl7_late_refusals_total")
     receiver.create_response = commit_and_refuse
     gateway.store_scans([scan])
-    if occasion == "with the next message":
+    if occasion != "at once":
         wait_for_status(gateway, scan, "hl7", "delivered")
+        is_delivered.set()
+    if occasion == "with the next message":
         receiver.create_response = lambda message: refusals[0] + receiver.accept_message(message)
         gateway.store_scans([create_scan()])
     wait_for_status(gateway, scan, "hl7", "dropped")

@@ -6,7 +6,7 @@
 
 **Cause.** The client discarded the previous message's second acknowledgement, and closed an idle connection after 250 ms. It also read an error's code only from ERR-3, which HL7 has had since 2.5.
 
-**Fix.** One read is always outstanding, and after `CA` a [half-closed connection](serial-hl7-receiver-is-blocked.md) is read for up to 10 s. A negative acknowledgement of any earlier message, on any connection, finds its request by the control ID.
+**Fix.** One read is always outstanding, and after `CA` [the connection](half-close-loses-hl7-refusal.md) is read for up to 10 s. A negative acknowledgement of any earlier message, on any connection, finds its request by the control ID.
 The message then counts as dropped with that cause, is logged, and raises `TwinferMessageRefused`. A resend of the image gets a new message. The code is also read from ERR-1 and MSA-6.
 
 **Rejected.** Waiting for the application's answer: a receiver that sends only `CA` would time out. Retrying: the delivery has erased the patient's attributes, and a receiver discards a control ID that it has committed.

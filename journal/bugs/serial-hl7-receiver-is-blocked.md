@@ -7,11 +7,14 @@
 **Cause.** An idle connection stayed open for 10 s, so the other gateway's attempt timed out. A reset does not remove bytes that the receiver's kernel has, so the receiver later read the aborted message.
 Steady traffic on one connection could do the same.
 
-**Fix.** An idle connection closes its own direction at once, and only reads until the receiver answers or closes. No connection starts a message after 2 s. A message that follows a timeout therefore uses a
-connection that is behind the aborted one in the receiver's queue, and neither a retraction nor another gateway starves.
+**Fix.** No connection starts a message after 2 s, which is checked directly before each message. A message that follows a timeout therefore uses a connection that is behind the aborted one in the receiver's queue, and
+neither a retraction nor another gateway starves. An idle connection is half-closed if it [may block the receiver](half-close-loses-hl7-refusal.md). A worker closes its connection before it connects to the PACS.
 
-**Rejected.** Waiting only for a receiver that has answered twice before: one that reports only errors would lose its first.
+The first fix had checked the age only after a message. A tester of the spool (a model) showed that a gateway without the PACS then kept an idle connection: it delayed the other gateway's STAT message by 31 s
+(`gateway_without_pacs_blocks_serial_receiver`), and later sent a correction ahead of the aborted original (`idle_connection_reorders_correction`).
 
-**Cost.** A new connection and association for queries every 2 s. A receiver that closes at the end of its input, and answers later, is not heard. One that never closes costs one wait of 10 s per worker.
+**Rejected.** Waiting only for a receiver that has answered twice before: one that reports only errors would lose its first. Connecting only for the write: an outage of the receiver would count as a refusal of each message.
 
-**Test.** `test_backlog_occupies_no_connection_for_long`, and the late refusal "while idle".
+**Cost.** A new connection and association for queries every 2 s, and a connection without data before each new association.
+
+**Test.** `test_backlog_occupies_no_connection_for_long`, `tests/test_hl7_connections.py`, and the late refusal "while idle".

@@ -51,6 +51,8 @@ class DestinationClient {
   virtual Status open_connection() { return pacs_client_.open_association(); }
   virtual void close_connection() { pacs_client_.release_association(); }
   virtual void cancel_transfers() { pacs_client_.cancel_transfers(); }
+  // Frees the destination while the worker cannot query the PACS. is_open() stays true.
+  virtual void suspend_connection() {}
   // Whether the connection must be closed before the next report.
   virtual bool has_connection_expired() const { return false; }
 

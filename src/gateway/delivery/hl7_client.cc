@@ -28,23 +28,38 @@ Result<imaging::DicomAttributes> update_attributes(const imaging::DicomAttribute
   return attributes;
 }
 
+void record_late_refusals(DeliveryContext& context, MllpClient& receiver) {
+  for (const Acknowledgement& refusal : receiver.take_late_refusals()) {
+    const std::string cause = refusal.describe_refusal() + " after its commit";
+    // Any other text of the receiver could name a patient.
+    const std::optional<ControlIdSource> source = parse_control_id(refusal.control_id);
+    spdlog::error("the HL7 message {} has failed: {}", source ? refusal.control_id : "of another sender", cause);
+    context.late_refusals.Increment();
+    check_queue_status(source ? context.queue.record_late_refusal(*source, cause) : Status());
+  }
+}
+
 class Hl7Client final : public DestinationClient {
  public:
   using DestinationClient::DestinationClient;
 
-  bool is_open() const override { return receiver_.is_open(); }
-  Status open_connection() override { return receiver_.open_connection(); }
+  bool is_open() const override { return is_suspended_ || receiver_.is_open(); }
+  Status open_connection() override { return receiver_.ensure_connection(); }
   void close_connection() override {
     DestinationClient::close_connection();
     receiver_.finish_connection();
-    record_late_refusals(context_, receiver_);
+    is_suspended_ = false;
+  }
+  void suspend_connection() override {
+    receiver_.finish_connection();
+    is_suspended_ = true;
   }
   void cancel_transfers() override {
     receiver_.cancel_transfers();
     DestinationClient::cancel_transfers();
   }
 
-  bool has_connection_expired() const override { return receiver_.has_expired(); }
+  bool has_connection_expired() const override { return !is_suspended_ && receiver_.has_expired(); }
 
   Result<bool> send_result(const ConfirmedReport& confirmed) override {
     const LeasedReport& report = confirmed.report;
@@ -56,6 +71,8 @@ class Hl7Client final : public DestinationClient {
     if (!check_queue_status(queue_retractions_of_former_orders(context_.database, record, subject))) {
       return false;
     }
+    is_suspended_ = false;
+    TWINFER_RETURN_IF_ERROR(receiver_.ensure_connection());  // Before `timing`, since a TLS handshake may block.
     const MessageTiming timing(confirmed.response_timeout);
     const Result<std::optional<WorklistPriority>> priority = context_.queue.start_message(
         report, {get_report_reference(record, report.delivery_context), subject,
@@ -65,28 +82,65 @@ class Hl7Client final : public DestinationClient {
     }
     const std::string message = build_result_message(destination_.hl7_parties, findings, record, image, **priority);
     record_access("send_report", {record.id});
-    const Status status =
-        receiver_.send_message(message, get_control_id(record.id), timing.write_deadline, confirmed.response_timeout);
-    record_late_refusals(context_, receiver_);
-    TWINFER_RETURN_IF_ERROR(status);
+    TWINFER_RETURN_IF_ERROR(
+        receiver_.send_message(message, get_control_id(record.id), timing.write_deadline, confirmed.response_timeout));
     record_access("deliver_report", {record.id});
     return true;
   }
 
  private:
-  MllpClient receiver_{destination_, context_.tls_layers.at(destination_.table_name)};
+  Hl7Connection receiver_{context_, destination_};
+  bool is_suspended_ = false;
 };
 
 }  // namespace
 
-void record_late_refusals(DeliveryContext& context, MllpClient& receiver) {
-  for (const Acknowledgement& refusal : receiver.take_late_refusals()) {
-    const std::string cause = refusal.describe_refusal() + " after its commit";
-    // Any other text of the receiver could name a patient.
-    const std::optional<ControlIdSource> source = parse_control_id(refusal.control_id);
-    spdlog::error("the HL7 message {} has failed: {}", source ? refusal.control_id : "of another sender", cause);
-    context.late_refusals.Increment();
-    check_queue_status(source ? context.queue.record_late_refusal(*source, cause) : Status());
+Hl7Connection::Hl7Connection(DeliveryContext& context, const Destination& destination)
+    : context_(context), destination_(destination), client_(create_client()) {}
+
+std::shared_ptr<MllpClient> Hl7Connection::create_client() const {
+  return std::make_shared<MllpClient>(destination_, context_.tls_layers.at(destination_.table_name));
+}
+
+Status Hl7Connection::ensure_connection() {
+  if (has_expired()) {
+    finish_connection();
+  }
+  return is_open() ? Status() : client_->open_connection();
+}
+
+Status Hl7Connection::send_message(std::string_view message, const std::string& control_id, TimePoint write_deadline,
+                                   Duration timeout) {
+  TWINFER_RETURN_IF_ERROR(ensure_connection());
+  Status status = client_->send_message(message, control_id, write_deadline, timeout);
+  record_late_refusals(context_, *client_);
+  return status;
+}
+
+void Hl7Connection::finish_connection() {
+  std::unique_lock lock(mutex_);
+  std::erase_if(closing_connections_, [](const ClosingConnection& connection) {
+    return connection.completion.wait_for(Duration()) == std::future_status::ready;
+  });
+  if (!client_->expects_acknowledgement()) {  // Also after cancel_transfers().
+    lock.unlock();
+    client_->close_connection();
+    record_late_refusals(context_, *client_);
+    return;
+  }
+  const std::shared_ptr<MllpClient> client = std::exchange(client_, create_client());
+  closing_connections_.push_back({client, std::async(std::launch::async, [&context = context_, client] {
+                                    record_late_refusals(context, *client);
+                                    client->finish_connection();
+                                    record_late_refusals(context, *client);
+                                  })});
+}
+
+void Hl7Connection::cancel_transfers() {
+  const std::scoped_lock lock(mutex_);
+  client_->cancel_transfers();
+  for (const ClosingConnection& connection : closing_connections_) {
+    connection.client->cancel_transfers();
   }
 }
 

@@ -1,6 +1,9 @@
 // Sends each result as one ORU^R01. See journal/destinations.md and journal/study-priority.md.
 #pragma once
 
+#include <future>
+#include <list>
+
 #include "gateway/delivery/destination_client.h"
 #include "gateway/delivery/mllp_client.h"
 
@@ -19,8 +22,37 @@ struct MessageTiming {
   Duration lease_duration;
 };
 
-// Logs, counts and stores those of MllpClient::take_late_refusals().
-void record_late_refusals(DeliveryContext& context, MllpClient& receiver);
+// One sender's connection to the receiver. It starts no message on an expired MllpClient, and records late refusals.
+// Used by one thread, except for cancel_transfers().
+class Hl7Connection {
+ public:
+  // The references outlive it.
+  Hl7Connection(DeliveryContext& context, const Destination& destination);
+
+  bool is_open() const { return client_->is_open(); }
+  bool has_expired() const { return client_->has_expired(); }
+  // Replaces a closed or expired connection.
+  Status ensure_connection();
+  Status send_message(std::string_view message, const std::string& control_id, TimePoint write_deadline,
+                      Duration timeout);
+  // Another thread waits for the outstanding acknowledgements.
+  void finish_connection();
+  void cancel_transfers();
+
+ private:
+  struct ClosingConnection {
+    std::shared_ptr<MllpClient> client;
+    std::future<void> completion;  // Its destructor joins the thread.
+  };
+
+  std::shared_ptr<MllpClient> create_client() const;
+
+  DeliveryContext& context_;
+  const Destination& destination_;
+  std::mutex mutex_;  // Guards the replacement of `client_`, and `closing_connections_`.
+  std::shared_ptr<MllpClient> client_;
+  std::list<ClosingConnection> closing_connections_;
+};
 
 std::unique_ptr<DestinationClient> create_hl7_client(DeliveryContext& context, const Destination& destination);
 

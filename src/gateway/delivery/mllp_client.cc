@@ -1,6 +1,7 @@
 #include "gateway/delivery/mllp_client.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <asio/connect.hpp>
 #include <asio/read_until.hpp>
@@ -14,6 +15,9 @@ constexpr char kStartBlock = '\x0b';
 constexpr std::string_view kEndBlock = "\x1c\r";
 // For the acknowledgement of the receiver's application, after CA.
 constexpr Duration kApplicationResponseTimeout = std::chrono::seconds(10);
+// See accepts_concurrent_connection().
+constexpr int kProbeRejectionTimeoutMs = 100;
+constexpr int kProbeTimeoutMs = 650;
 constexpr const char* kOtherControlIdMessage = "the acknowledgement has another message's control ID";
 
 Error convert_transfer_error(std::error_code error) {
@@ -25,6 +29,24 @@ Error convert_transfer_error(std::error_code error) {
   }
   return make_error(ErrorCode::kUnavailable, "the connection has ended without an acknowledgement: {}",
                     error.message());
+}
+
+// Opens a connection without data. True if the receiver keeps it open, and closes it at the end of its input. A
+// receiver that serves one connection at a time does not read that end while another connection is open.
+bool accepts_concurrent_connection(asio::ip::tcp::socket& open_socket) {
+  std::error_code error;
+  const asio::ip::tcp::endpoint endpoint = open_socket.remote_endpoint(error);
+  asio::ip::tcp::socket probe(open_socket.get_executor());
+  if (error || probe.open(endpoint.protocol(), error) || probe.native_non_blocking(true, error)) {
+    return false;
+  }
+  const auto wait_for_event = [&](short event, int timeout_ms) {
+    pollfd descriptor = {probe.native_handle(), event, 0};
+    return poll(&descriptor, 1, timeout_ms) > 0;
+  };
+  return (::connect(probe.native_handle(), endpoint.data(), socklen_t(endpoint.size())) == 0 || errno == EINPROGRESS) &&
+         wait_for_event(POLLOUT, kProbeTimeoutMs) && !wait_for_event(POLLIN, kProbeRejectionTimeoutMs) &&
+         !probe.shutdown(asio::socket_base::shutdown_send, error) && wait_for_event(POLLIN, kProbeTimeoutMs);
 }
 
 }  // namespace
@@ -117,7 +139,6 @@ Status MllpClient::wait_for_refusal(Duration timeout) {
 
 void MllpClient::record_late_acknowledgement(const Acknowledgement& acknowledgement) {
   committed_ids_.erase(acknowledgement.control_id);
-  ignores_half_close_ = false;
   if (!acknowledgement.is_positive()) {
     late_refusals_.push_back(acknowledgement);
   }
@@ -199,18 +220,20 @@ void MllpClient::poll_acknowledgements() {
   }
 }
 
-void MllpClient::finish_connection() {
+bool MllpClient::expects_acknowledgement() {
   poll_acknowledgements();
-  if (!committed_ids_.empty() && !ignores_half_close_) {
+  return !committed_ids_.empty() && !context_.stopped();
+}
+
+void MllpClient::finish_connection() {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kApplicationResponseTimeout;
+  if (expects_acknowledgement() && !accepts_concurrent_connection(socket_)) {
     std::error_code error;
     std::ignore = socket_.shutdown(asio::socket_base::shutdown_send, error);
-    const TimePoint deadline = std::chrono::steady_clock::now() + kApplicationResponseTimeout;
-    while (!committed_ids_.empty() && !ignores_half_close_ && std::chrono::steady_clock::now() < deadline) {
-      const std::optional<Result<Acknowledgement>> response = receive_acknowledgement(deadline);
-      ignores_half_close_ = !response;
-      if (response && response->is_ok()) {
-        record_late_acknowledgement(**response);
-      }
+  }
+  while (expects_acknowledgement() && std::chrono::steady_clock::now() < deadline) {
+    if (const auto response = receive_acknowledgement(deadline); response && response->is_ok()) {
+      record_late_acknowledgement(**response);
     }
   }
   close_connection();

@@ -30,8 +30,10 @@ class MllpClient {
   // nothing later. So does the end of the process.
   Status send_message(std::string_view message, const std::string& control_id, TimePoint write_deadline,
                       Duration timeout);
-  // Closes the connection in order. After CA, it first closes only its own direction, and waits until the receiver's
-  // application has answered or the receiver has closed. So a receiver that serves one connection at a time is free.
+  // Whether a message has CA, but no acknowledgement of the receiver's application yet.
+  bool expects_acknowledgement();
+  // Closes the connection in order, after up to 10 s for those acknowledgements. Many receivers discard them at the end
+  // of their input, so it half-closes first only if it may block a receiver that serves one connection at a time.
   void finish_connection();
   // Such a receiver still reads an aborted connection once that reaches the head of its queue. So no connection may be
   // used for as long as a response's timeout, or a newer message could pass the aborted one.
@@ -65,7 +67,6 @@ class MllpClient {
   std::set<std::string> committed_ids_;  // The control IDs with CA, but no acknowledgement of the application.
   std::vector<Acknowledgement> late_refusals_;
   TimePoint open_time_;
-  bool ignores_half_close_ = false;  // The receiver has neither answered nor closed in finish_connection().
 };
 
 }  // namespace twinfer::gateway

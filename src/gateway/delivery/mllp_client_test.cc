@@ -3,11 +3,13 @@
 #include <gtest/gtest.h>
 
 #include <asio/read.hpp>
+#include <asio/write.hpp>
+#include <thread>
 
 namespace twinfer::gateway {
 namespace {
 
-// The kernel completes the connection and buffers the bytes, so the test needs no second thread.
+// The kernel completes the connection and buffers the bytes.
 class MllpClientTest : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -40,6 +42,25 @@ TEST_F(MllpClientTest, AbortsTheConnectionAfterATimeout) {
   const Status status = client_.send_message("message", "1", TimePoint::max(), std::chrono::milliseconds(10));
   EXPECT_EQ(status.get_error().code, ErrorCode::kDeadlineExceeded);
   EXPECT_EQ(read_remaining_bytes(), asio::error::connection_reset);
+}
+
+// The receiver accepts no second connection, and answers after the end of its input.
+TEST_F(MllpClientTest, HalfClosesForASerialReceiverAndReadsItsRefusal) {
+  const std::string control_id(kControlIdLength, '1');
+  const auto write_acknowledgement = [&](std::string_view code) {
+    asio::write(receiver_,
+                asio::buffer(fmt::format("\vMSH|^~\\&|RIS||TWINFER||20270110||ACK|1|P|2.5.1\rMSA|{}|{}\r\x1c\r", code,
+                                         control_id)));
+  };
+  std::jthread receiver_thread([&] {
+    receiver_.wait(asio::socket_base::wait_read);
+    write_acknowledgement("CA");
+    EXPECT_EQ(read_remaining_bytes(), asio::error::eof);
+    write_acknowledgement("AE");
+  });
+  EXPECT_TRUE(client_.send_message("message", control_id, TimePoint::max(), std::chrono::seconds(60)).is_ok());
+  client_.finish_connection();
+  EXPECT_EQ(client_.take_late_refusals().size(), 1U);
 }
 
 }  // namespace

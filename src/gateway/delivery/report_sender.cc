@@ -215,6 +215,7 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
 
 // Another gateway may reach the PACS, so the report neither stays leased during the connection nor gets a delay.
 Status ReportSender::open_query_association(Worker& worker, const LeasedReport& report) {
+  worker.client->suspend_connection();
   if (get_time() >= worker.query_retry_time) {
     TWINFER_RETURN_IF_ERROR(queue_.release_report(report));
     if (const Status status = worker.client->get_pacs_client().open_query_association(); !status.is_ok()) {

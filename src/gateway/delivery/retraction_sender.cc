@@ -16,7 +16,7 @@ constexpr size_t kRetractionBatchSize = 32;
 RetractionSender::RetractionSender(DeliveryContext& context, const Destination& destination)
     : context_(context),
       destination_(destination),
-      receiver_(destination, context.tls_layers.at(destination.table_name)),
+      receiver_(context, destination),
       thread_(std::bind_front(&RetractionSender::run_rounds, this)) {}
 
 void RetractionSender::run_rounds(const std::stop_token& stop_token) {
@@ -29,7 +29,6 @@ void RetractionSender::run_rounds(const std::stop_token& stop_token) {
       spdlog::warn("cannot send retractions: {}", status.get_error().message);
     }
     receiver_.finish_connection();
-    record_late_refusals(context_, receiver_);
     delay = status.is_ok() ? kRetractionPollInterval : std::min(2 * delay, kMaxRetractionOutageDelay);
     std::condition_variable_any().wait_for(lock, stop_token, delay, [] { return false; });
   }
@@ -48,10 +47,7 @@ Status RetractionSender::send_due_retractions(const std::stop_token& stop_token)
       if (stop_token.stop_requested() || std::chrono::steady_clock::now() < backoff.retry_time) {
         continue;
       }
-      if (receiver_.has_expired()) {
-        receiver_.finish_connection();
-      }
-      TWINFER_RETURN_IF_ERROR(receiver_.is_open() ? Status() : receiver_.open_connection());
+      TWINFER_RETURN_IF_ERROR(receiver_.ensure_connection());
       if (const Status status = send_retraction(retraction, backoff, stop_token); !status.is_ok()) {
         spdlog::warn("the retraction of request {} has failed: {} ({})", retraction.request_id.to_hex(),
                      status.get_error().message, destination_.to_string());

@@ -28,7 +28,7 @@ class RetractionSender {
 
   DeliveryContext& context_;
   const Destination& destination_;
-  MllpClient receiver_;
+  Hl7Connection receiver_;
   std::map<RequestId, Backoff> backoffs_;  // Of the recent attempts.
   std::jthread thread_;
 };
