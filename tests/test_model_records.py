@@ -147,6 +147,25 @@ def test_no_activation_releases_an_unreviewed_version_after_a_revocation(start_c
         run_model_command(cluster, "activate", own_version, *credentials)
 
 
+def test_no_renewal_releases_an_unreviewed_version_after_a_rollback_and_a_revocation(start_cluster, models):
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        own_version, stolen_version = (cluster.publish_model(model) for model in models)
+        run_model_command(cluster, "activate", own_version, "--force")
+        renewal = ["renew-records", "--include-revoked", *issue_certificate(cluster, "vendor", "renewed")]
+        revoke_certificate(cluster, "vendor", "vendor")
+
+        def wait_for_unserved_count(expected):
+            for name in SERVER_NAMES:
+                wait_until(lambda name=name: cluster.get_metric(name, "twinfer_unserved_model_count") == expected)
+
+        wait_for_unserved_count(1)
+        result = run_model_command(cluster, *renewal, check=False)
+        assert (result.returncode, stolen_version in result.stderr) == (1, True)
+        wait_for_unserved_count(1)
+        run_model_command(cluster, *renewal, "--keep-other-versions")
+        wait_for_unserved_count(0)
+
+
 @pytest.mark.parametrize("is_endorsed", [True, False])
 def test_a_sharing_goes_to_a_further_ca_only_if_its_operator_lists_that_ca(
     start_cluster, models, tmp_path, is_endorsed

@@ -46,6 +46,7 @@ struct RestrictionOptions : VendorOptions {
 
 struct RenewalOptions : VendorOptions {
   bool includes_revoked = false;
+  bool keeps_other_versions = false;
 };
 
 void print_report(const VendorOptions& options, std::string_view summary, Json fields,
@@ -268,6 +269,13 @@ Status run_restriction(const RestrictionOptions& options) {
 Status run_renewal(const RenewalOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
   TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
+  if (options.includes_revoked && !options.keeps_other_versions) {
+    for (const auto& [key, record] : listing.records.get_records()) {
+      if (record.kind == model::RecordKind::kActivation && runtime->check_owner(listing, record.model_name).is_ok()) {
+        TWINFER_RETURN_IF_ERROR(check_held_versions(listing, record.model_name, record.version_id));
+      }
+    }
+  }
   TWINFER_ASSIGN_OR_RETURN(const auto report, runtime->renew_records(listing, options.includes_revoked));
   print_report(options, "the records are renewed", Json::object(), report);
   return {};
@@ -336,6 +344,7 @@ void add_renewal_command(CLI::App& parent) {
   add_vendor_options(command, *options);
   command.add_flag("--include-revoked", options->includes_revoked,
                    "Also renew the records of a revoked certificate. After a theft, the thief may have signed them");
+  add_keep_flag(command, options->keeps_other_versions);
   command.footer(
       "Run this before the cluster file revokes the previous certificate or drops its CA.\n\n"
       "Example:\n  twinfer model renew-records --cluster cluster.toml --certificate new.crt --private-key new.key");
