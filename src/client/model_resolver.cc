@@ -259,6 +259,9 @@ void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer&
   if (denial && denial->code != ErrorCode::kUnavailable) {
     resolution.denial = denial;
     resolution.is_share_missing = answer.has_error() && denial->code == ErrorCode::kNotFound;
+    if (!resolution.is_share_missing) {
+      resolution.expired_version = nullptr;
+    }
   }
   if (!rejection.is_ok()) {
     const bool is_conflict =
@@ -460,8 +463,9 @@ bool ModelResolver::advance_entry(const Query& query, Entry& entry) {
       return true;
     }
     entry.has_timed_out = false;
-    if (!result->is_ok() && result->get_error().code == ErrorCode::kUnavailable && !entry.resolution->denial &&
-        entry.resolution->expired_version) {
+    // A server that lacks the share of a known version may have lost its disk. is_current() excludes a retirement.
+    if (!result->is_ok() && entry.resolution->expired_version &&
+        (result->get_error().code == ErrorCode::kUnavailable || entry.resolution->is_share_missing)) {
       entry.version = entry.resolution->expired_version;
       entry.has_timed_out = is_current(query, entry);
       result = entry.has_timed_out ? VersionResult(entry.version) : *result;

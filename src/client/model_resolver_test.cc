@@ -188,6 +188,26 @@ TEST_F(ModelResolverTest, OnlyTheFirstRequestOfAnOutageWaitsAndItsEndAsksEverySe
   expect_active_version(resolve_model());
 }
 
+TEST_F(ModelResolverTest, AMissingShareEndsNoExpiredPinnedVersionButARestrictionOrARetirementDoes) {
+  start_fleet(1);
+  const auto resolve_after_outage = [this](ErrorCode code, const std::vector<RecordKind>& record_kinds) {
+    answer_edits_.clear();
+    set_isolated({0}, false);
+    start_client({.pinned_versions = {{"tiny", models_[1].version->id}}});
+    EXPECT_TRUE(resolve_model().is_ok());
+    set_isolated({0}, true);
+    loop_.run_for(4s);
+    inject_error("pair0-party0", code, record_kinds);
+    loop_.post_after(1s, [this] { internet_.set_isolated(entries_[0].servers[0].address.host, false); });
+    return resolve_model();
+  };
+  expect_active_version(resolve_after_outage(ErrorCode::kNotFound, {}));
+  loop_.run_for(10s);
+  expect_active_version(resolve_model());
+  expect_error(resolve_after_outage(ErrorCode::kPermissionDenied, {}), ErrorCode::kPermissionDenied);
+  expect_error(resolve_after_outage(ErrorCode::kNotFound, {RecordKind::kRetirement}), ErrorCode::kNotFound);
+}
+
 TEST_F(ModelResolverTest, SeveralExpiredQueriesWaitForOneTimeout) {
   start_fleet(1);
   start_client();
