@@ -1,11 +1,14 @@
 """Segmentation masks at the input's resolution, with and without scores, from a pair to the PACS."""
 
+import contextlib
 import io
 import json
 import re
+import select
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import highdicom
 import numpy as np
@@ -83,6 +86,31 @@ def test_no_scan_waits_for_the_printing_of_a_mask(twinfer_binary, start_cluster,
             finally:
                 lines = process.communicate()[0].splitlines()
     assert [json.loads(line)["status"] for line in lines] == ["succeeded"] * 3
+
+
+def count_established_connections(process_id):
+    socket_names = set()
+    for path in Path(f"/proc/{process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            socket_names.add(str(path.readlink()))
+    rows = map(str.split, Path(f"/proc/{process_id}/net/tcp").read_text().splitlines()[1:])
+    return sum(row[3] == "01" and f"socket:[{row[9]}]" in socket_names for row in rows)
+
+
+def test_connections_close_before_the_last_mask_is_printed(twinfer_binary, start_cluster, write_model, tmp_path):
+    """The result exceeds the pipe's buffer, which is read only after the servers have seen the end of the run."""
+    Image.fromarray(draw_scan()).save(scan := tmp_path / "scan.png")
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(write_model("masks", SEED))
+        command = [twinfer_binary, "infer", scan, "--cluster", cluster.file, "--model", "segmentation"]
+        with subprocess.Popen([*command, "--deadline-s=120", "--json"], stdout=subprocess.PIPE) as process:
+            try:
+                assert select.select([process.stdout], [], [], 300)[0]
+                wait_until(lambda: count_established_connections(process.pid) == 0, 30)
+                assert process.poll() is None
+            finally:
+                output = process.communicate()[0]
+    assert (process.returncode, json.loads(output)["status"]) == (0, "succeeded")
 
 
 class ScansWaitForOutputError(Exception):

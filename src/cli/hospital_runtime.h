@@ -25,9 +25,11 @@ class HospitalRuntime final : public config::ClusterOwner {
 
   // Applies the pair update that an earlier run stored in `<cluster_path>.pairs`, and stores later ones there.
   void keep_pair_updates(const std::filesystem::path& cluster_path);
-  // The client lives as long as the runtime.
+  // The client lives until remove_clients(), or as long as the runtime.
   Result<client::Client*> add_client(const identity::CredentialFiles& credential_files,
                                      const client::ClientOptions& options);
+  // Closes all connections. The loop may run on.
+  void remove_clients() { hospitals_.clear(); }
   // Gives every client the file's pairs and trust store, and rereads its credentials. A bad file changes nothing.
   Status reload_cluster(const std::filesystem::path& cluster_path);
 

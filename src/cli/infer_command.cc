@@ -67,10 +67,11 @@ std::vector<std::filesystem::path> select_overlay_paths(const std::filesystem::p
 // Keeps up to `concurrency` scans between decoding and their response.
 class InferRun {
  public:
-  InferRun(const InferOptions& options, SystemEventLoop& loop, client::Client& client,
+  InferRun(const InferOptions& options, HospitalRuntime& runtime, client::Client& client,
            std::vector<std::filesystem::path> scans, size_t concurrency)
       : options_(options),
-        loop_(loop),
+        runtime_(runtime),
+        loop_(runtime.get_loop()),
         client_(client),
         scans_(std::move(scans)),
         overlay_paths_(select_overlay_paths(options.overlay_directory, scans_)),
@@ -86,7 +87,12 @@ class InferRun {
     check_for_pauses();
     resolve_model(version_id, status);
     loop_.run_until_stopped();
+    // The servers see the flush and the close, so neither waits for the output, whose time depends on the results.
     flush_usage();
+    runtime_.remove_clients();
+    while (has_all_responses() && !has_output_failed_ && (pending_overlay_count_ > 0 || printing_count_ > 0)) {
+      loop_.run_until_stopped();
+    }
     if (error_count_ > 0) {
       return make_error(ErrorCode::kUnavailable, "{} of {} scans have no result{}; the first error: {}", error_count_,
                         scans_.size(), overlay_paths_.empty() ? "" : " or no overlay", first_error_message_);
@@ -155,8 +161,10 @@ class InferRun {
     }
   }
 
+  bool has_all_responses() const { return finished_count_ + pending_overlay_count_ == scans_.size(); }
+
   void start_scans() {
-    if (finished_count_ == scans_.size() && printing_count_ == 0) {
+    if (has_all_responses()) {
       loop_.request_stop();
     }
     for (; printing_count_ < kMaxPrintingCount &&
@@ -316,6 +324,7 @@ class InferRun {
           if (is_printed) {
             start_scans();
           } else {  // Further results would be lost. main() reports the error.
+            has_output_failed_ = true;
             loop_.request_stop();
           }
         });
@@ -328,8 +337,9 @@ class InferRun {
   }
 
   const InferOptions& options_;
+  HospitalRuntime& runtime_;
   SystemEventLoop& loop_;
-  client::Client& client_;
+  client::Client& client_;  // Destroyed before the last results are printed.
   const std::vector<std::filesystem::path> scans_;
   const std::vector<std::filesystem::path> overlay_paths_;
   const size_t concurrency_;
@@ -346,6 +356,7 @@ class InferRun {
   size_t printing_count_ = 0;
   size_t error_count_ = 0;
   size_t pause_count_ = 0;
+  bool has_output_failed_ = false;
   TimePoint pause_check_time_ = loop_.get_time();
   Lifetime lifetime_;
   std::string first_error_message_;
@@ -382,7 +393,7 @@ Status run_infer(const InferOptions& options) {
   runtime.keep_pair_updates(options.hospital.cluster_path);
   const client::ClientOptions client_options = {.max_request_count = concurrency};
   TWINFER_ASSIGN_OR_RETURN(client::Client * client, runtime.add_client(credentials.front(), client_options));
-  return InferRun(options, runtime.get_loop(), *client, std::move(scans), concurrency).classify_scans(version_id);
+  return InferRun(options, runtime, *client, std::move(scans), concurrency).classify_scans(version_id);
 }
 
 }  // namespace
