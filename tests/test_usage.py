@@ -423,5 +423,6 @@ def test_a_gateway_reports_no_usage_to_another_cluster(start_cluster, twinfer_bi
             trial.send_signal(["gateway0"], signal.SIGHUP)
             wait_until(lambda: "gateway0" in run_command(production, "status").stdout)
             wait_until(lambda: classify_scan(scans[0]))
+            wait_until(lambda: read_usage(production) == {("hospital0", "linear"): 1})
             trial.stop_nodes(["gateway0"], signal.SIGTERM)
             assert read_usage(production) == {("hospital0", "linear"): 1}
