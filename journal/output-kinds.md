@@ -23,19 +23,19 @@ so other new models work with clients of 0.3.0.
 
 A cell's receptive field is exact for one path. A decoder merges paths whose centres differ by up to half the coarsest stride, and training aligns their sum with the image.
 So `map_geometry.cc` also tracks what each tensor *covers* if strides and resizes keep the image's edges. Only crops, pads, rolls and windows that lose positions change that.
-A decoder's map, and a mask of the input's size, take the coverage of their finest path. Other maps keep their receptive fields.
+A decoder's map, and a mask of the input's size, take the coverage of their finest paths: the whole input if it lies between their offsets, and otherwise their midpoint. Other maps keep their receptive fields.
 
 | Rejected option | Why |
 |---|---|
 | The whole input if `cell_count * step` is its size, and otherwise the receptive field | A shift keeps that product, and the receptive field puts a cropped U-Net 15.5 pixels off |
 | A tolerance of the coarsest stride | It hides a crop of 8 pixels in a network with the stride 32 |
 
-Branches whose coverages differ by more than two of the coarsest cells have no position.
+Branches with a gap of more than two of the coarsest cells between their coverages have no position, unless a finer path joins them.
 
 ## Stored versions
 
 A manifest now names its compiler's release. Without one, `has_miscompiled_map()` reads the whole program: a map is withheld if every path to it ends in a saturating spline,
-its ring proves that its values are within ±2, and it has an activation or the input's size. The spline alone would also condemn `Sigmoid(8 * Tanh(x))`, whose factor is a secret weight.
+its ring proves that its values are within ±2, and it has an activation or would now be a mask. [A sum of Softmax classes and a HardSigmoid](bugs/stored-map-is-misjudged.md) have their own traces. The spline alone would also condemn `Sigmoid(8 * Tanh(x))`, whose factor is a secret weight.
 A wrong region and a lost Clip leave no such trace. `model compare` now imports the graph correctly, and also fails if a map's kind or region differs from the manifest's.
 
 Refusing every version without a release would stop each hospital at its upgrade, for bugs that most models lack, so we did not.

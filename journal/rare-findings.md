@@ -35,7 +35,7 @@ The largest error of an ensemble of two matched filters at their decision bounda
 | And 1,024 / sqrt(n) | 0.003, 0.002, 0.006, 0.006 |
 
 The steps also end the miss of the [matched filter whose weights were below one step](bugs/unusual-scans.md). We first blamed them for a miss of 0.013 that no step count removed. That test's first layer copied 8-bit pixels,
-so a pattern of two gray levels had two rounding errors, which its filter added up. It went away with a 3x3 first layer. `test_scan_with_correlated_rounding_errors_is_accurate` keeps that case as an expected failure:
+so a pattern of two gray levels had two rounding errors, which its filter added up. It went away with a 3x3 first layer. `test_ensemble_with_correlated_rounding_errors_is_accurate` keeps that graph as an expected failure, and `test_scan_with_correlated_rounding_errors_is_accurate` isolates its cause:
 a bound for it would need the square root of each layer's fan-in in further precision, which is about 6 bits for ResNet-18, whose rings are nearly full.
 
 ## Outliers

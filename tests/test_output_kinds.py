@@ -29,11 +29,21 @@ def save_stored_graph(name, path):
     """Returns the flags with which release 0.3.0 has compiled this graph to NAME.twm in MODEL_DIRECTORY."""
     builder = GraphBuilder()
     image = builder.add_slice("image", 4, 99, 2) if name == "cropped" else "image"
-    logits, features = add_coarse_logits(builder, image)
+    if name == "gate_beside_scores":
+        features = builder.add_node("Relu", builder.add_convolution(image, 8, 1, 3, 3, pads=[1] * 4))
+        gate = builder.add_node("Sigmoid", builder.add_convolution(features, 1, 8, 1, 1))
+        builder.save_model(path, builder.add_classifier(builder.add_node("Mul", features, gate)), gate)
+        return ["--heat-maps", "--output-activation", "sigmoid"]
+    logits, features = add_coarse_logits(builder, image, 4 if name == "softmax_sum" else 1)
+    if name == "softmax_sum":
+        classes = builder.add_slice(builder.add_node("Softmax", logits, axis=1), 1, 4, 1)
+        builder.save_model(path, builder.add_node("ReduceSum", classes, builder.add_integers([1])))
+        return ["--output-activation", "sigmoid"]
     if name == "tanh_logits":
         logits = builder.add_node("Mul", builder.add_node("Tanh", logits), builder.add_constant(8))
     is_activated_last = name in ("cropped", "tanh_logits")
-    mask = add_resize(builder, logits if is_activated_last else builder.add_node("Sigmoid", logits))
+    operator = "HardSigmoid" if name == "hard_sigmoid" else "Sigmoid"
+    mask = add_resize(builder, logits if is_activated_last else builder.add_node(operator, logits))
     mask = builder.add_node("Sigmoid", mask) if is_activated_last else mask
     if name.endswith("beside_scores"):
         builder.save_model(path, builder.add_classifier(features), mask)
@@ -69,6 +79,18 @@ def test_probabilities_get_no_second_activation(
     result, expected = compute_result(), compute_float_logits(path, unseen_scans[:1])[0]
     np.testing.assert_allclose(np.ravel(result["masks"]["lung"]), expected, rtol=0, atol=TOLERANCE)
     assert result["mask_regions"]["lung"] == WHOLE_INPUT
+
+
+@pytest.mark.parametrize("has_clip", [False, True])
+def test_hard_sigmoid_beside_scores_is_a_mask(has_clip, compile_model, compute_result, unseen_scans, tmp_path):
+    builder = GraphBuilder()
+    logits, features = add_coarse_logits(builder)
+    mask = add_resize(builder, builder.add_node("HardSigmoid", logits))
+    mask = builder.add_node("Clip", mask, builder.add_constant(0), builder.add_constant(1)) if has_clip else mask
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features), mask)
+    compile_model(path, "--heat-maps")
+    expected = compute_float_logits(path, unseen_scans[:1])[0, 3:]
+    np.testing.assert_allclose(np.ravel(compute_result()["masks"][mask]), expected, rtol=0, atol=TOLERANCE)
 
 
 def test_image_of_an_ambiguous_kind_is_refused_with_its_remedy(compile_model, get_refusal, compute_result, tmp_path):
@@ -161,6 +183,26 @@ def test_decoder_is_aligned_with_the_image_at_any_resolution(kind, compile_model
     flags = [] if kind == "mask" else ["--heat-maps"]
     compile_model(builder.save_model(tmp_path / "model.onnx", *outputs), *flags, activation="sigmoid")
     assert compute_result()[f"{kind}_regions"][logits] == WHOLE_INPUT
+
+
+@pytest.mark.parametrize(
+    ("shifts", "cropped_row_count"),
+    [((-1, 0, 1), 0), ((2, -2, 0, 1, -1), 0), ((1, 0), 0), ((0, 1), 0), ((-1, 0, 1), 2), ((-2, 2), 0)],
+)
+def test_shifted_branches_do_not_move_a_mask(shifts, cropped_row_count, compile_model, compute_result, tmp_path):
+    builder = GraphBuilder()
+    image = builder.add_slice("image", cropped_row_count, 99, 2) if cropped_row_count else "image"
+    coarse_logits, _ = add_coarse_logits(builder, image)
+    padded = builder.add_node("Pad", coarse_logits, builder.add_integers([0, 0, 2, 0] * 2))
+    row_count = (SIZE - cropped_row_count) // 2
+    branches = [builder.add_slice(padded, 2 + shift, 2 + shift + row_count, 2) for shift in shifts]
+    stacked = builder.add_node("Concat", *branches, axis=1)
+    logits = add_resize(builder, builder.add_convolution(stacked, 1, len(shifts), 1, 1))
+    if shifts == (-2, 2):  # These branches have no common position, so a skip connection determines it.
+        logits = builder.add_node("Add", logits, builder.add_convolution("image", 1, 1, 1, 1))
+    compile_model(builder.save_model(tmp_path / "model.onnx", logits), "--labels", "lung", activation="sigmoid")
+    expected = WHOLE_INPUT | {"top": cropped_row_count / SIZE, "height": 1 - cropped_row_count / SIZE}
+    assert compute_result()["mask_regions"]["lung"] == pytest.approx(expected)
 
 
 def test_heat_map_of_two_halves_is_refused_at_any_depth(get_refusal, tmp_path):
@@ -277,8 +319,9 @@ def test_client_withholds_a_stored_miscompiled_mask(name, run_twinfer, start_clu
         np.testing.assert_allclose(list(result["scores"].values()), expected, rtol=0, atol=TOLERANCE)
 
 
-def test_stored_model_with_only_a_miscompiled_mask_takes_no_scan(run_twinfer, unseen_scans):
-    result = run_twinfer("reference", MODEL_DIRECTORY / "second_sigmoid.twm", unseen_scans[0], check=False)
+@pytest.mark.parametrize("name", ["second_sigmoid", "softmax_sum", "hard_sigmoid"])
+def test_stored_model_with_only_a_miscompiled_mask_takes_no_scan(name, run_twinfer, unseen_scans):
+    result = run_twinfer("reference", MODEL_DIRECTORY / f"{name}.twm", unseen_scans[0], check=False)
     assert result.returncode == 1
     assert "must compile model test again" in result.stdout + result.stderr
 
@@ -288,6 +331,27 @@ def test_stored_mask_whose_logits_follow_a_spline_is_kept(compute_result, run_tw
     (cells,) = compute_result(model=MODEL_DIRECTORY / "tanh_logits.twm")["masks"].values()
     np.testing.assert_allclose(np.ravel(cells), compute_float_logits(path, unseen_scans[:1])[0], rtol=0, atol=TOLERANCE)
     run_twinfer("model", "compare", MODEL_DIRECTORY / "tanh_logits.twm", path, unseen_scans[0].parent)
+
+
+def test_stored_heat_map_without_upsampling_is_kept(compute_result, run_twinfer, unseen_scans, tmp_path):
+    save_stored_graph("gate_beside_scores", path := tmp_path / "model.onnx")
+    (cells,) = compute_result(model=MODEL_DIRECTORY / "gate_beside_scores.twm")["heat_maps"].values()
+    expected = compute_float_logits(path, unseen_scans[:1])[0, 3:]
+    np.testing.assert_allclose(np.ravel(cells), expected, rtol=0, atol=TOLERANCE)
+    run_twinfer("model", "compare", MODEL_DIRECTORY / "gate_beside_scores.twm", path, unseen_scans[0].parent)
+
+
+def test_comparison_names_an_activation_that_the_graph_refuses(compile_model, run_twinfer, unseen_scans, tmp_path):
+    builder = GraphBuilder()
+    logits, _ = add_coarse_logits(builder)
+    compile_model(builder.save_model(path := tmp_path / "model.onnx", mask := logits), activation="sigmoid")
+    builder.nodes[-1].output[0] = "inner_logits"
+    add_resize(builder, builder.add_node("Sigmoid", "inner_logits"))
+    builder.nodes[-1].output[0] = mask
+    builder.save_model(path, mask)
+    result = run_twinfer("model", "compare", tmp_path / "model.twm", path, unseen_scans[0].parent, check=False)
+    assert result.returncode != 0
+    assert "ends in its own Softmax or Sigmoid" in result.stderr
 
 
 def test_comparison_finds_a_stored_mask_in_the_wrong_position(run_twinfer, unseen_scans, tmp_path):

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from compiler_fixtures import TOLERANCE, GraphBuilder, create_session, generate_scans
 from PIL import Image
+from test_compiler_limits import KNOWN_ISSUE, check_promise
 
 pytest_plugins = ["compiler_fixtures"]
 
@@ -52,6 +53,13 @@ class DetectorBuilder(GraphBuilder):
             logits = self.add_node("MaxPool", logits, kernel_shape=[2, 2], strides=[2, 2])
         return self.add_node("Softmax", logits, axis=1) if class_count > 1 else self.add_node("Sigmoid", logits)
 
+    def add_ensemble(self, features):
+        members = []
+        for factor in (1, 2):
+            maximum = self.add_node("GlobalMaxPool", self.add_logits(features, 1, factor))
+            members.append(self.add_node("Sigmoid", self.add_node("Flatten", maximum)))
+        return self.add_node("Div", self.add_node("Add", *members), self.add_constant(2))
+
     def add_mask(self):
         """Returns the mask, which has the input's size, and its channel count."""
         image = "image"
@@ -86,6 +94,12 @@ class DetectorBuilder(GraphBuilder):
         outputs = self.generator.permutation([mask, *scores]).tolist()
         self.save_model(path, *outputs)
         return mask, {name: scores[name] for name in outputs if name in scores}
+
+
+class IdentityDetectorBuilder(DetectorBuilder):
+    def add_features(self, image):
+        """Pixels of one gray level share their rounding error, which the detector's filter sums."""
+        return self.add_node("Relu", self.add_node("Conv", image, self.add_constant(np.ones((1, 1, 1, 1)))))
 
 
 @pytest.fixture(scope="module")
@@ -157,10 +171,7 @@ def test_finding_that_calibration_lacks_gets_its_score(form, compile_model, eval
         background = builder.add_slice(builder.add_node("Softmax", builder.add_logits(features, 2), axis=1), 0, 1)
         output = add_maximum(builder.add_node("Sub", builder.add_constant(1), background))
     elif form == "ensemble":
-        members = [
-            builder.add_node("Sigmoid", add_maximum(builder.add_logits(features, 1, factor))) for factor in (1, 2)
-        ]
-        output = builder.add_node("Div", builder.add_node("Add", *members), builder.add_constant(2))
+        output = builder.add_ensemble(features)
     elif form != "mask":
         gated = builder.add_node("Mul", features, output)
         if form == "gated_layer":
@@ -173,3 +184,13 @@ def test_finding_that_calibration_lacks_gets_its_score(form, compile_model, eval
     for result, outputs in results:
         values = list(result["masks" if form == "mask" else "scores"].values())
         np.testing.assert_allclose(values, outputs[output][0], rtol=0, atol=TOLERANCE)
+
+
+@KNOWN_ISSUE
+def test_ensemble_with_correlated_rounding_errors_is_accurate(compile_model, evaluate_scans, healthy_scans, tmp_path):
+    builder = IdentityDetectorBuilder(0)
+    output = builder.add_ensemble(builder.add_features("image"))
+    path = builder.save_model(tmp_path / "model.onnx", output)
+    compile_model(path, activation=None, calibration=healthy_scans[0].parent)
+    errors = [list(result["scores"].values()) - outputs[output][0] for result, outputs in evaluate_scans(path)]
+    check_promise(np.abs(errors).max() <= TOLERANCE, f"the largest error is {np.abs(errors).max()}")

@@ -47,6 +47,7 @@ REFUSED_FORMS = {
     "image 'effusion/scan_3.png' is neither": join_rows([HEADER, *ROWS, ["effusion/scan_3.png", "1", "1", "0"]]),
     "image 'old/normal/scan_7.png' or": join_rows([HEADER, *ROWS[:7], ["old/normal/scan_7.png", "1", "1", "0"]]),
     "image 'normal/scan_7.jpg' or": join_rows([HEADER, *ROWS[:7], ["normal/scan_7.jpg", "1", "1", "0"]]),
+    "must end with the image's path relative to the scans' directory": rename_images("/export/images/scan_{}.png"),
     "image 'absent.png' is neither": join_rows([HEADER, *ROWS, ["absent.png", "", "", ""]]),
     "has '' for pleural_effusion": join_rows([HEADER, *ROWS[1:], [ROWS[0][0], "0", "", "0"]]),
     "has '-1.0' for nodule": join_rows([HEADER, *ROWS[1:], [ROWS[0][0], "0", "0", "-1.0"]]),

@@ -19,6 +19,7 @@ quote, and a missing image without values were skipped silently.
 **Rejected.** Dropping uncertain values, or merging an image's rows by "any": data sets differ in both conventions, and each changes the AUC. Failing for
 files without a row: a split's label file beside the whole data set is the documented use. Decoding UTF-16 needs a detection, so it stays refused by name.
 
-**Cost.** A header such as `p_normal,p_viral` must be renamed.
+**Cost.** A header such as `p_normal,p_viral` must be renamed. Rows such as `/export/images/NAME.png` for scans in a subdirectory `frontal/` are refused, although 0.3.0 read them:
+they cannot be told from the labels of a missing directory with the same file names. An independent tester (a model) found that the error did not name this cause (`moved_truth_file_is_refused.py`). It now does, with the remedy.
 
 **Tests.** `tests/test_truth_files.py`, and `test_bad_file_names_its_cause`.

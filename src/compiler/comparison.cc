@@ -71,7 +71,13 @@ Result<Graph> import_source_graph(const model::Manifest& manifest, const std::fi
   if (has_input_shape && status.is_ok()) {
     TWINFER_RETURN_IF_ERROR(check_map_descriptions(graph, manifest));
   }
-  bool is_source = has_input_shape && status.is_ok() && graph.outputs.size() == manifest.outputs.size();
+  if (has_input_shape && !status.is_ok()) {
+    return add_context(status.get_error(),
+                       fmt::format("{} has other outputs than model {}; give the file that it was compiled from, or "
+                                   "compile it again. With that model's options",
+                                   onnx_path.string(), manifest.name));
+  }
+  bool is_source = has_input_shape && graph.outputs.size() == manifest.outputs.size();
   for (size_t index = 0; is_source && index < graph.outputs.size(); ++index) {
     is_source = graph.nodes[graph.outputs[index].node].shape == model::get_output_shape(manifest, index);
   }

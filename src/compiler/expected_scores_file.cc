@@ -328,7 +328,10 @@ Result<ExpectedScores> read_expected_scores(const fs::path& path, const fs::path
   }
   return make_model_error(
       "no row has the name of an image and its values, such as 'scan.png,1,0'. An image must be beside the file, or in "
-      "the scans' or the working directory");
+      "the scans' or the working directory{}",
+      kind == ScoreKind::kTruth ? ". A path from another machine must end with the image's path relative to the scans' "
+                                  "directory, so give the subdirectory that has the images, or only their file names"
+                                : "");
 }
 
 }  // namespace twinfer::compiler

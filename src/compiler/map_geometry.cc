@@ -18,6 +18,34 @@ struct Coverage {
   }
 };
 
+Eigen::Array2d merge_extremes(const Eigen::Array2d& left, const Eigen::Array2d& right) {
+  return {std::min(left[0], right[0]), std::max(left[1], right[1])};
+}
+
+// The smallest and the largest begin and end of several paths' coverages.
+struct CoverageRange {
+  Eigen::Array2d begin{0, 0};
+  Eigen::Array2d end{0, 0};
+
+  Coverage get_midpoint() const { return {begin.mean(), end.mean() - begin.mean()}; }
+  void set_midpoint(const Coverage& coverage) {
+    begin += coverage.begin - begin.mean();
+    end += coverage.begin + coverage.length - end.mean();
+  }
+  // At most 0 if the ranges overlap.
+  double measure_gap(const CoverageRange& other) const {
+    return std::max(
+        {begin[0] - other.begin[1], other.begin[0] - begin[1], end[0] - other.end[1], other.end[0] - end[1]});
+  }
+  // Whether a translation of the midpoint within the range gives `coverage`.
+  bool contains_coverage(const Coverage& coverage) const {
+    const double radius = std::max(0.0, std::min(begin[1] - begin[0], end[1] - end[0]) / 2);
+    Coverage nearest = get_midpoint();
+    nearest.begin += std::clamp(coverage.begin - nearest.begin, -radius, radius);
+    return nearest.measure_distance(coverage) <= kMaxAlignmentError;
+  }
+};
+
 // A node's position along one axis. An array has the smallest and the largest value of any path from the input.
 struct NodeGeometry {
   // What the first position reads, in input pixels.
@@ -27,30 +55,30 @@ struct NodeGeometry {
   Eigen::Array2d step{1, 1};  // To the next position.
   // The largest step of any node on a path.
   Eigen::Array2d coarsest_step{1, 1};
-  // What the positions cover on the finest path if strides and resizes keep the image's edges, as training assumes.
-  Coverage coverage;
+  // What the positions cover on the finest paths if strides and resizes keep the image's edges, as training assumes.
+  CoverageRange coverage;
   bool has_conflicting_coverage = false;
   // Whether all positions read the same pixels, as a channel's scale in squeeze-and-excitation does.
   bool is_global = false;
 };
-
-Eigen::Array2d merge_extremes(const Eigen::Array2d& left, const Eigen::Array2d& right) {
-  return {std::min(left[0], right[0]), std::max(left[1], right[1])};
-}
 
 NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right) {
   if (left.is_global || right.is_global) {
     return left.is_global ? right : left;
   }
   const Eigen::Array2d coarsest_step = merge_extremes(left.coarsest_step, right.coarsest_step);
+  // Both are the same branch unless the branches are equally fine.
+  const NodeGeometry& first_finest = left.coarsest_step[0] <= right.coarsest_step[0] ? left : right;
+  const NodeGeometry& last_finest = right.coarsest_step[0] <= left.coarsest_step[0] ? right : left;
   return {.first_pixel = merge_extremes(left.first_pixel, right.first_pixel),
           .last_pixel = merge_extremes(left.last_pixel, right.last_pixel),
           .center = merge_extremes(left.center, right.center),
           .step = merge_extremes(left.step, right.step),
           .coarsest_step = coarsest_step,
-          .coverage = (left.coarsest_step[0] <= right.coarsest_step[0] ? left : right).coverage,
-          .has_conflicting_coverage = left.has_conflicting_coverage || right.has_conflicting_coverage ||
-                                      left.coverage.measure_distance(right.coverage) > 2 * coarsest_step[1]};
+          .coverage = {merge_extremes(first_finest.coverage.begin, last_finest.coverage.begin),
+                       merge_extremes(first_finest.coverage.end, last_finest.coverage.end)},
+          .has_conflicting_coverage = first_finest.has_conflicting_coverage || last_finest.has_conflicting_coverage ||
+                                      left.coverage.measure_gap(right.coverage) > 2 * coarsest_step[1]};
 }
 
 class GeometryTracker {
@@ -58,7 +86,7 @@ class GeometryTracker {
   GeometryTracker(const Graph& graph, Side side) : graph_(graph), side_(side) {}
 
   NodeGeometry find_geometry(NodeIndex target) && {
-    geometries_.push_back({.coverage = {0, get_size(0)}});
+    geometries_.push_back({.coverage = {.end = Eigen::Array2d::Constant(get_size(0))}});
     for (NodeIndex index = 1; index <= target; ++index) {
       geometries_.push_back(compute_geometry(index));
     }
@@ -83,8 +111,11 @@ class GeometryTracker {
       }
       return geometries_[graph_.nodes[source].inputs[0]];
     }
-    NodeGeometry result = geometries_[node.inputs[0]];
-    for (const NodeIndex input : std::span(node.inputs).subspan(1)) {
+    // Sorted, so that merge_branches() measures the gaps between adjacent branches.
+    std::vector<NodeIndex> inputs = node.inputs;
+    std::ranges::stable_sort(inputs, {}, [&](NodeIndex input) { return geometries_[input].coverage.begin[0]; });
+    NodeGeometry result = geometries_[inputs[0]];
+    for (const NodeIndex input : std::span(inputs).subspan(1)) {
       result = merge_branches(result, geometries_[input]);
     }
     const ring::WindowAxis& axis = get_window(node);
@@ -103,9 +134,10 @@ class GeometryTracker {
     if (const std::optional<NodeIndex> source = find_covered_node(index)) {
       result.coverage = *source == node.inputs[0] ? result.coverage : geometries_[*source].coverage;
     } else {
-      const double cell_size = result.coverage.length / get_size(node.inputs[0]);
-      result.coverage = {result.coverage.begin + cell_size * (center + (1 - factor) / 2),
-                         cell_size * factor * get_size(index)};
+      const Coverage midpoint = result.coverage.get_midpoint();
+      const double cell_size = midpoint.length / get_size(node.inputs[0]);
+      result.coverage.set_midpoint(
+          {midpoint.begin + cell_size * (center + (1 - factor) / 2), cell_size * factor * get_size(index)});
     }
     return result;
   }
@@ -157,10 +189,9 @@ std::optional<Coverage> find_map_coverage(const Graph& graph, const GraphOutput&
   const bool is_decoded = !geometry.is_global && geometry.coarsest_step[1] > geometry.step[1] &&
                           geometry.center[1] - geometry.center[0] + drift > kMaxAlignmentError;
   if (is_decoded || (map.is_mask && graph.has_input_resolution(map))) {
-    const bool covers_input = geometry.is_global ||
-                              geometry.coverage.measure_distance(whole_input) <= kMaxAlignmentError ||
+    const bool covers_input = geometry.is_global || geometry.coverage.contains_coverage(whole_input) ||
                               receptive_fields.measure_distance(whole_input) <= kMaxAlignmentError;
-    return covers_input ? whole_input : geometry.coverage;
+    return covers_input ? whole_input : geometry.coverage.get_midpoint();
   }
   // A Resize with align_corners moves its last cell by less than one of its input's.
   if (geometry.is_global || drift > geometry.coarsest_step[1] ||

@@ -32,6 +32,7 @@ class RangeFinder {
         apply_form(*form, *range);
         forms_[index] = std::move(form);
       }
+      range->follows_function = range->follows_function || is_hard_sigmoid(node);
       range->has_softmax_classes = node.is_softmax_part || keeps_softmax_classes(node);
       ranges_[index] = std::move(range);
     }
@@ -50,6 +51,15 @@ class RangeFinder {
       const std::optional<ValueRange>& range = ranges_[input];
       return range && range->has_softmax_classes && graph_.nodes[input].shape.channel_count == node.shape.channel_count;
     });
+  }
+
+  // Clip(alpha * x + 0.5, 0, 1), as one operator or spelled out.
+  bool is_hard_sigmoid(const GraphNode& node) const {
+    if (node.kind != NodeKind::kRelu || node.upper_limit != 1) {
+      return false;
+    }
+    const GraphNode& input = graph_.nodes[node.inputs[0]];
+    return input.kind == NodeKind::kConvolution && (input.bias.array() == 0.5F).all();
   }
 
   std::optional<ValueRange> compute_range(const GraphNode& node) const {

@@ -6,8 +6,8 @@
 namespace twinfer::model {
 
 // Whether the manifest names no compiler release, and has an image output whose values the servers have already turned
-// into probabilities, and which either has a further activation or is a heat map of the input's size. The latter is a
-// mask with a heat map's position and tolerance. `message` is untrusted, and has the whole program.
+// into probabilities, and which either has a further activation or is a heat map that the compiler now makes a mask.
+// `message` is untrusted, and has the whole program.
 bool has_miscompiled_map(const wire::Manifest& message);
 
 }  // namespace twinfer::model
