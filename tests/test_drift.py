@@ -39,7 +39,7 @@ def site(run_twinfer, start_cluster, tmp_path_factory):
     """Each device has a baseline from a study, and then live scans."""
     directory = tmp_path_factory.mktemp("site")
     (directory / "archive").mkdir()
-    devices = {UNCHANGED_DEVICE: 1.0, CHANGED_DEVICE: 2.2}
+    devices = {UNCHANGED_DEVICE: 1.0, CHANGED_DEVICE: 3.0}
     seeds = iter(range(100, 10_000))
     for device in devices:
         for seed in [next(seeds) for _ in range(SCAN_COUNT)]:

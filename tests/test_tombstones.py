@@ -61,7 +61,8 @@ def test_erased_image_is_refused_until_its_lift_also_after_a_restore(gateway):
     for body in ["[]", '{"patient_id": "ERASED"}', '{"patient_id": "ERASED", "sop_instance_uid": 1}']:
         assert gateway.send_request("/v1/requests/lift", body).status == 400
     gateway.run_requests_command(*lift)
-    assert [entry["outcome"] for entry in gateway.read_access_entries() if entry["action"] == "lift"] == ["ok"]
+    lift_entries = [entry for entry in gateway.read_access_entries() if entry["action"] == "lift"]
+    assert [entry["outcome"] for entry in lift_entries] == ["refused", "ok"]
     restore_spool(gateway, backup_directory)
     assert send_scan(gateway, scan) == 0
     gateway.run_requests_command("erase", "--patient-id", "ERASED")

@@ -171,7 +171,7 @@ void ModelResolver::restore_records(const std::vector<wire::SignedRecord>& recor
     return record.is_ok() && record->kind == model::RecordKind::kActivation;
   };
   std::vector<wire::SignedRecord> ordered_records = records;
-  std::ranges::stable_partition(ordered_records, is_activation);
+  std::stable_partition(ordered_records.begin(), ordered_records.end(), is_activation);
   stored.mutable_records()->Add(ordered_records.begin(), ordered_records.end());
   std::ignore = add_records(stored);  // A stored record may have been revoked since.
 }
