@@ -69,6 +69,8 @@ def test_only_the_device_with_another_gamma_is_flagged_also_after_a_crash(site):
     comparisons = read_statistics(site.gateway)["comparisons"]
     assert {item["device"] for item in comparisons if item["is_shifted"]} == {CHANGED_DEVICE}
     assert {bool(item["label"]) for item in comparisons if item["is_shifted"]} == {True, False}  # And the brightness.
+    assert {round(item["max_distance"], 3) for item in comparisons} == {0.419}
+    assert all(item["is_shifted"] == (item["distance"] > item["max_distance"]) for item in comparisons)
     assert {(item["device"], sum(item["baseline_scores"])) for item in comparisons} == {
         (CHANGED_DEVICE, SCAN_COUNT),
         (UNCHANGED_DEVICE, SCAN_COUNT),

@@ -9,8 +9,9 @@
 **Fix.** The file has a thread of its own. Only a command, a note or a resend that depends on the file waits for it, until a write is 10 s old,
 and then gets 503 or `A700`.
 
-**Rejected.** Making the gateway unready. New scans do not depend on the file.
+New scans do not depend on that file, but the [request log](../request-log.md) shares its volume. So a stall of the whole volume makes the gateway unready, and refuses scans.
 
 **Cost.** One thread.
 
-**Test.** `test_stalled_tombstone_volume_stops_no_evaluation`.
+**Test.** `test_stalled_tombstone_volume_stops_no_evaluation` stalls only the tombstone file, and `test_gateway_confirms_no_scan_while_its_request_log_cannot_be_written` only the log.
+No test stalls both, as an independent reviewer (a model) has objected. The tester's script then gets no confirmed scan, and ends in its set-up.
