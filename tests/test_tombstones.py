@@ -24,7 +24,7 @@ from spool_operations import (
     store_scan,
 )
 from test_gateway_resends import change_scan, take_snapshot
-from test_spool_disk import gateway, list_requests, stop_gateway
+from test_spool_disk import gateway, list_requests, stop_gateway, submit_scan
 from test_spool_restore import back_up_spool, restart_on_new_database, restore_spool, set_access_log_file
 
 __all__ = ["gateway"]
@@ -150,6 +150,7 @@ def test_kill_at_each_sync_of_the_file(gateway, tmp_path, sync_number, expected_
     set_tombstone_file(gateway, directory / "tombstones")
     restart_with_library(gateway, "spool_fault_shim")
     (tmp_path / "volume/fatal_sync_number").write_text(str(sync_number))
+    gateway.wait_for_result(submit_scan(gateway))  # The request log shares the volume, and syncs at any time.
     assert gateway.run_requests_command("erase", "--patient-id", "ERASED", check=False).returncode == 1
     wait_until(lambda: not gateway.cluster.is_running("gateway0"))
     gateway.cluster.restart_node("gateway0")

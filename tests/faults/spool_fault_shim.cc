@@ -3,7 +3,8 @@
 //
 // - `fail_reads`: reads of the spool fail with EIO.
 // - `volume_bytes`: the spool's files are on a volume of the size in this file.
-// - `fatal_sync_number`: the process is killed in place of the sync with this number, which counts from 1.
+// - `fatal_sync_number`: the process is killed in place of the sync with this number, which counts from 1. The
+//   request log's syncs do not count, since its thread makes them at any time.
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -43,10 +44,20 @@ int64_t count_used_bytes(const fs::path& path) {
   return byte_count;
 }
 
+// A directory's sync belongs to the file that the same thread has synced last.
+bool is_request_log_sync(const fs::path& path) {
+  thread_local bool is_request_log = false;
+  if (!fs::is_directory(path)) {
+    is_request_log = path.extension().string().starts_with(".requests");
+  }
+  return is_request_log;
+}
+
 int sync_or_kill(int system_call, int descriptor) {
   static int64_t sync_count = 0;
-  const int64_t fatal_number = read_fault_value(read_descriptor_path(descriptor), "fatal_sync_number");
-  if (fatal_number != 0 && ++sync_count == fatal_number) {
+  const std::string path = read_descriptor_path(descriptor);
+  const int64_t fatal_number = read_fault_value(path, "fatal_sync_number");
+  if (fatal_number != 0 && !is_request_log_sync(path) && ++sync_count == fatal_number) {
     kill(getpid(), SIGKILL);
   }
   return static_cast<int>(syscall(system_call, descriptor));
