@@ -14,10 +14,6 @@ Duration interpolate_time(std::span<const Duration> times, double fraction) {
          from_seconds((position - static_cast<double>(index)) * to_seconds(times[index + 1] - times[index]));
 }
 
-double get_token_rate_fraction(size_t hospital_count) {
-  return 1 / std::max(1 / kTokenRateFraction, static_cast<double>(hospital_count));
-}
-
 }  // namespace
 
 // The rate before any measurement: one study and one more scan fill the spare capacity, if the link allows that. An
@@ -59,30 +55,6 @@ PairLoad LoadTracker::get_load(const ScanCost& cost, TimePoint now) const {
   return load;
 }
 
-// All hospitals together get no more tokens than the pair can serve.
-double LoadTracker::get_credit_bytes(TimePoint now) const {
-  const Duration elapsed = now - std::max(credit_time_, std::min(shortage_end_time_, now));
-  return credit_bytes_ + get_token_rate_fraction(buckets_.size()) * bytes_per_s_ * to_seconds(elapsed);
-}
-
-void LoadTracker::update_credit(TimePoint now) {
-  credit_bytes_ = get_credit_bytes(now);
-  credit_time_ = now;
-  std::erase_if(buckets_, [&](const auto& entry) {
-    return entry.second.full_credit_bytes <= credit_bytes_ && entry.second.competition_end_time <= now;
-  });
-}
-
-uint32_t LoadTracker::count_tokens(const std::string& hospital_name, TimePoint now) const {
-  const auto bucket = buckets_.find(hospital_name);
-  const double missing_bytes = bucket == buckets_.end() ? 0 : bucket->second.full_credit_bytes - get_credit_bytes(now);
-  if (missing_bytes <= 0) {
-    return kStudyScanCount;
-  }
-  // The scans of a study arrive at one time, and a rounding error must not cost the last one its token.
-  return static_cast<uint32_t>(std::max(kStudyScanCount - missing_bytes / bucket->second.token_bytes + 1e-3, 0.0));
-}
-
 TimePoint LoadTracker::get_order_time(const ScanCost& cost, TimePoint start_time) const {
   const auto profile = profiles_.find(cost.version_id);
   return start_time + (profile == profiles_.end() ? Duration::zero() : profile->second.times.back()) +
@@ -103,37 +75,12 @@ Duration LoadTracker::get_penalty(TimePoint now) const {
                       std::exp(-to_seconds(now - penalty_.time) / to_seconds(lifetime_factor_ * kPenaltyDecayTime)));
 }
 
-void LoadTracker::record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
-                                  const ScanCost& cost, TimePoint now) {
-  if (decision == Decision::kNoBundle) {  // A client that still waits sends a probe within this time.
-    update_credit(now);
-    shortage_end_time_ = now + 2 * kProbeInterval;
-  }
-  if (attempt.is_bulk || (!is_admitted(decision) && count_tokens(hospital_name, now) == 0)) {
-    return;
-  }
-  update_credit(now);
-  TokenBucket& bucket = buckets_[hospital_name];
-  if (!is_admitted(decision)) {
-    bucket.competition_end_time = now + latency_target_;
-    return;
-  }
-  // The missing tokens stay the same in number when the hospital changes the model.
-  const double missing_count =
-      bucket.full_credit_bytes > credit_bytes_ ? (bucket.full_credit_bytes - credit_bytes_) / bucket.token_bytes : 0;
-  bucket.token_bytes = std::max(cost.online_bytes + cost.supply_bytes, 1.0);
-  bucket.full_credit_bytes = credit_bytes_ + std::min<double>(missing_count + 1, kStudyScanCount) * bucket.token_bytes;
-}
-
 void LoadTracker::start_scan(ScanKey key, const ScanCost& cost, TimePoint now) {
   if (!profiles_.contains(cost.version_id)) {
-    update_credit(now);
     bytes_per_s_ = std::max(bytes_per_s_, get_initial_rate(cost));
+    tokens_.set_rate(bytes_per_s_, now);
   }
-  if (now < shortage_end_time_) {
-    update_credit(now);
-    credit_bytes_ += get_token_rate_fraction(buckets_.size()) * std::max(cost.online_bytes + cost.supply_bytes, 1.0);
-  }
+  tokens_.record_start(cost.online_bytes + cost.supply_bytes, now);
   if (scans_.empty()) {
     update_time_ = now;
   }
@@ -214,8 +161,8 @@ void LoadTracker::update_scans(const std::function<ScanProgress(ScanKey)>& get_p
   sample_.duration += now - std::exchange(update_time_, now);
   // A pair without any progress may have stopped, and record_interruption() then discards the sample.
   if (sample_.duration >= kReportInterval && sample_.byte_count > 0) {
-    update_credit(now);
     update_rate();
+    tokens_.set_rate(bytes_per_s_, now);
   }
 }
 
@@ -272,6 +219,7 @@ void LoadTracker::record_interruption() {
   penalty_ = confirmed_penalty_;
   // The last complete sample may include the start of the interruption.
   bytes_per_s_ = std::max(bytes_per_s_, confirmed_bytes_per_s_);
+  tokens_.correct_rate(bytes_per_s_);
 }
 
 }  // namespace twinfer::admission

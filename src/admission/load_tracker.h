@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "admission/decision.h"
+#include "admission/token_buckets.h"
 #include "base/ids.h"
 
 namespace twinfer::admission {
@@ -35,11 +36,13 @@ struct ScanProgress {
 class LoadTracker {
  public:
   LoadTracker(Duration latency_target, double link_bytes_per_s)
-      : latency_target_(latency_target), link_bytes_per_s_(link_bytes_per_s) {}
+      : latency_target_(latency_target), link_bytes_per_s_(link_bytes_per_s), tokens_(latency_target) {}
 
   // Without the slots and the tokens.
   PairLoad get_load(const ScanCost& cost, TimePoint now) const;
-  uint32_t count_tokens(const std::string& hospital_name, TimePoint now) const;
+  uint32_t count_tokens(const std::string& hospital_name, TimePoint now) const {
+    return tokens_.count_tokens(hospital_name, now);
+  }
   // The order of scans on the link and the workers. Within a version the oldest is first. A model with a higher target
   // yields also once it is overdue, so that its remaining bytes do not all go before a faster model's scans.
   TimePoint get_order_time(const ScanCost& cost, TimePoint start_time) const;
@@ -48,10 +51,10 @@ class LoadTracker {
   bool is_lagging(ScanKey key) const { return scans_.at(key).is_lagging; }
   Duration get_penalty(TimePoint now) const;
 
-  // A live scan takes what remains of a token also on spare capacity, so a flood that gets more than its guaranteed
-  // rate has none. After a refusal despite a token, the hospital counts as a competitor.
   void record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
-                       const ScanCost& cost, TimePoint now);
+                       const ScanCost& cost, TimePoint now) {
+    tokens_.record_decision(hospital_name, attempt, decision, cost.online_bytes + cost.supply_bytes, now);
+  }
   void start_scan(ScanKey key, const ScanCost& cost, TimePoint now);
   // Call it several times per kReportInterval.
   void update_scans(const std::function<ScanProgress(ScanKey)>& get_progress, TimePoint now);
@@ -84,11 +87,6 @@ class LoadTracker {
     bool is_lagging = false;
     bool is_interrupted = false;
   };
-  struct TokenBucket {
-    double full_credit_bytes = 0;  // The value of get_credit_bytes() at which it is full.
-    double token_bytes = 0;
-    TimePoint competition_end_time;
-  };
   struct Penalty {
     Duration lag{};
     TimePoint time;
@@ -118,21 +116,13 @@ class LoadTracker {
   void update_rate();
   // Lengthens the profiles' lifetime if the finished `scan` missed its target for another cause than the backlog.
   void update_backoff(const Scan& scan, TimePoint now);
-  // What each hospital's bucket has received since the session's start.
-  double get_credit_bytes(TimePoint now) const;
-  // Precedes each change of the rate or of the number of buckets.
-  void update_credit(TimePoint now);
 
   Duration latency_target_;
   double link_bytes_per_s_;  // As configured; 0 is unlimited.
   std::map<ModelVersionId, IdleProfile> profiles_;
   std::map<ScanKey, Scan> scans_;
-  std::map<std::string, TokenBucket> buckets_;  // A hospital without one has all its tokens.
-  double credit_bytes_ = 0;                     // At `credit_time_`.
-  TimePoint credit_time_;
+  TokenBuckets tokens_;
   double bytes_per_s_ = 0;  // Zero before the first scan.
-  // Until then the pair lacks bundles, so the credit follows its admissions and not `bytes_per_s_`.
-  TimePoint shortage_end_time_;
   RateSample sample_;
   TimePoint update_time_;
   Penalty penalty_;
