@@ -35,9 +35,7 @@ Attempt::~Attempt() {
   }
   const Error error = make_error(ErrorCode::kUnavailable, "the session between the pair's servers ended");
   if (acceptance_time_) {
-    wire::AttemptUpdate update;
-    *update.mutable_failed() = encode_error(error);
-    send_update(std::move(update), server_.metrics.failed_attempts);
+    send_failure(error);
   } else {
     send_refusal(error);
   }
@@ -67,16 +65,22 @@ RingArray Attempt::send_acceptance() {
   return std::get<RingArray>(std::move(input_share_));
 }
 
+void Attempt::send_failure(const Error& error) {
+  wire::AttemptUpdate update;
+  *update.mutable_failed() = encode_error(error);
+  send_update(std::move(update), server_.metrics.failed_attempts);
+}
+
 void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact) {
   TWINFER_CHECK(acceptance_time_.has_value());
-  wire::AttemptUpdate update;
   if (!is_input_intact_ || !is_output_intact) {
     const Error error =
         make_error(ErrorCode::kUnavailable, "the {} share of attempt {} has changed in memory, which may be faulty",
                    is_input_intact_ ? "output" : "input", request_.id.to_hex());
     spdlog::error("{}", error.message);
-    *update.mutable_failed() = encode_error(error);
-    send_update(std::move(update), server_.metrics.failed_attempts);
+    send_failure(error);
+  }
+  if (is_answered_) {
     return;
   }
   server_.metrics.evaluation_seconds.Observe(to_seconds(server_.loop.get_time() - *acceptance_time_));
@@ -85,6 +89,7 @@ void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, boo
   const std::span<const uint32_t> words =
       std::span(output_share).first(output_share.size() - protocol::kRangeSumWordCount);
   const uint64_t range_sum = protocol::read_range_sum(output_share);
+  wire::AttemptUpdate update;
   update.mutable_output()->set_out_of_range_sum(range_sum);
   update.mutable_output()->set_share_checksum(ring::compute_checksum(words) + range_sum);
   update.mutable_output()->set_version_id(request_.version_id.to_bytes());

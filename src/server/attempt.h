@@ -57,6 +57,7 @@ class Attempt {
 
   const AttemptRequest& get_request() const { return request_; }
   bool is_abandoned() const { return client_->is_abandoned(); }
+  bool is_accepted() const { return acceptance_time_.has_value(); }
   // Returns false if the attempt was already marked.
   bool mark_withdrawn() { return !std::exchange(is_withdrawn_, true); }
 
@@ -69,6 +70,8 @@ class Attempt {
   void record_evaluation(const pipeline::ScanPhases& phases) { evaluation_phases_ = phases; }
   // Returns the input share.
   RingArray send_acceptance();
+  // Requires the acceptance. No later answer is sent.
+  void send_failure(const Error& error);
   // Sends a failure instead unless `is_output_intact` and the input share had its checksum.
   void send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact);
 
