@@ -56,6 +56,15 @@ void StripedSender::attach_connection(size_t index, Connection& connection) {
   paths_[index] = {.connection = &connection, .send_time = loop_.get_time()};
 }
 
+void StripedSender::detach_connections() {
+  if (parity_encoder_.get_member_count() > 0) {
+    send_parity_message();
+  }
+  selected_path_ = nullptr;
+  unprobed_paths_.clear();
+  std::ranges::fill(paths_, Path());
+}
+
 void StripedSender::read_state(Path& path) {
   const PathState state = path.connection->read_path_state();
   path.read_time = loop_.get_time();
@@ -200,6 +209,9 @@ void StripedSender::send_on_path(Path& path, std::string header, Payload payload
                 get_transmission_time(stream_bytes + segment_count * state.segment_overhead_bytes);
   if (!header.empty()) {
     last_path_index_ = &path - paths_.data();
+    if (options_.retransmission_buffer != nullptr) {
+      options_.retransmission_buffer->add_message(last_path_index_, header, payload);
+    }
     path.unwritten_bytes += state.counters.sent_bytes > 0 ? header.size() + payload_bytes : 0;
     path.active_end_time = uses_parity_ ? path.send_time : path.send_time + kActiveDuration;
     if (std::ranges::find(unprobed_paths_, &path) == unprobed_paths_.end()) {

@@ -12,6 +12,7 @@
 #include "transport/network.h"
 #include "transport/parity.h"
 #include "transport/rate_controller.h"
+#include "transport/retransmission_buffer.h"
 
 namespace twinfer::transport {
 
@@ -22,6 +23,8 @@ class StripedSender {
     double link_bytes_per_s = 0;  // With packet headers. 0 turns pacing off.
     size_t header_bytes = 0;      // Of each message.
     size_t payload_unit_bytes = 1;
+    // Optional. Gets each message that is not empty, with its connection's index as the stream.
+    RetransmissionBuffer* retransmission_buffer = nullptr;
   };
   struct Statistics {
     PathCounters increase;  // Since the previous call of update_paths().
@@ -33,8 +36,10 @@ class StripedSender {
   // `on_writable` follows a false result of can_send_message(), as does a connection's on_sent.
   StripedSender(EventLoop& loop, const Options& options, Callback<void()> on_writable);
 
-  // `connection` outlives the sender.
+  // `connection` outlives the sender, or the next detach_connections().
   void attach_connection(size_t index, Connection& connection);
+  // Closes the open parity group first.
+  void detach_connections();
 
   // A background message uses only the link's idle time.
   bool can_send_message(bool is_background);
