@@ -6,7 +6,6 @@ import json
 import re
 import select
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -113,30 +112,25 @@ def test_connections_close_before_the_last_mask_is_printed(twinfer_binary, start
     assert (process.returncode, json.loads(output)["status"]) == (0, "succeeded")
 
 
-class ScansWaitForOutputError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ScansWaitForOutputError, reason="the backlog of unprinted results is bounded")
-def test_no_scan_waits_behind_a_backlog_of_unprinted_masks(twinfer_binary, start_cluster, write_model, tmp_path):
+def test_no_scan_waits_behind_a_backlog_of_unprinted_masks(
+    twinfer_binary, run_twinfer, start_cluster, write_model, tmp_path
+):
     """The output's size depends on the results, so a wait for its reader shows the servers something of them."""
-    Image.fromarray(draw_scan()).save(scan := tmp_path / "scan.png")
-
-    def count_attempts():
-        return cluster.get_metric("pair0-party0", "twinfer_accepted_attempts_total")
-
+    model, scans = write_model("masks", SEED), [tmp_path / f"{index}.png" for index in range(20)]
+    for index, scan in enumerate(scans):
+        Image.fromarray(draw_spots(SIZE, SIZE, (0.3, 0.6), (0.7, 0.2 + index / 40))).save(scan)
     with start_cluster(dealers=2, round_trip_ms=0) as cluster:
-        cluster.publish_model(write_model("masks", SEED))
-        command = [twinfer_binary, "infer", *[scan] * 20, "--cluster", cluster.file, "--model", "segmentation"]
-        with subprocess.Popen([*command, "--concurrency=1", "--json"], stdout=subprocess.PIPE) as process:
+        cluster.publish_model(model)
+        command = [twinfer_binary, "infer", *scans, "--cluster", cluster.file, "--model", "segmentation"]
+        command += ["--concurrency=1", "--deadline-s=120", "--json"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             try:
-                wait_until(lambda: count_attempts() >= 16, 300)
-                time.sleep(10)
-                attempt_count = count_attempts()
+                wait_until(lambda: cluster.get_metric("pair0-party0", "twinfer_accepted_attempts_total") >= 20, 300)
             finally:
-                process.kill()
-    if attempt_count < 20:
-        raise ScansWaitForOutputError
+                lines = process.communicate()[0].splitlines()
+    expected_lines = run_twinfer("reference", model, *scans, "--json").stdout.splitlines()
+    for line, expected_line in zip(lines, expected_lines, strict=True):
+        assert select_keys(json.loads(line)) == select_keys(json.loads(expected_line))
 
 
 def test_thread_that_submits_scans_computes_no_mask(twinfer_binary, start_cluster, write_model, tmp_path):

@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/hospital_runtime.h"
 #include "cli/progress_bar.h"
+#include "cli/result_backlog.h"
 #include "cli/scan_output.h"
 #include "gateway/core/input_codec.h"
 #include "gateway/rendering/result_picture.h"
@@ -20,7 +21,6 @@ namespace {
 // A pair needs about 16 scans in flight to fill a 1 Gbit/s link with a 30 ms round trip.
 constexpr size_t kScansPerPair = 16;
 constexpr size_t kMaxDefaultConcurrency = 256;
-constexpr size_t kMaxPrintingCount = 16;
 constexpr size_t kMaxDecoderThreadCount = 8;
 // A longer gap between two checks is a pause of this process.
 constexpr Duration kMinPauseDuration = std::chrono::seconds(1);
@@ -62,6 +62,12 @@ std::vector<std::filesystem::path> select_overlay_paths(const std::filesystem::p
     paths.push_back(directory / (name + ".overlay.png"));
   }
   return paths;
+}
+
+// Empty, and so the working directory, if TMPDIR names no directory.
+std::filesystem::path get_temporary_directory() {
+  std::error_code ignored;
+  return std::filesystem::temp_directory_path(ignored);
 }
 
 // Keeps up to `concurrency` scans between decoding and their response.
@@ -112,7 +118,8 @@ class InferRun {
   // Describing or copying a success takes a time that depends on its values, so only `printer_` does that.
   struct ScanResult {
     nlohmann::ordered_json fields = nlohmann::ordered_json::object();  // With `success`, only those of its overlay.
-    std::shared_ptr<const client::Response> success;
+    std::shared_ptr<client::Response> success;
+    std::shared_ptr<ResultBacklog::Entry> logits;  // Those of `success`, once the scan is finished.
     Duration latency{};
   };
 
@@ -167,8 +174,7 @@ class InferRun {
     if (has_all_responses()) {
       loop_.request_stop();
     }
-    for (; printing_count_ < kMaxPrintingCount &&
-           started_count_ < std::min(scans_.size(), finished_count_ + pending_overlay_count_ + concurrency_);
+    for (; started_count_ < std::min(scans_.size(), finished_count_ + pending_overlay_count_ + concurrency_);
          ++started_count_) {
       decode_scan(started_count_, Duration::zero());
     }
@@ -229,7 +235,7 @@ class InferRun {
             outage_ = response.result.get_error();
           }
           if (response.result.is_ok()) {
-            result.success = std::make_shared<const client::Response>(std::move(response));
+            result.success = std::make_shared<client::Response>(std::move(response));
           }
           if (options_.overlay_directory.empty() || result.success == nullptr) {
             finish_scan(index, std::move(result));
@@ -283,14 +289,23 @@ class InferRun {
         });
   }
 
+  void count_error(const std::string& message) {
+    if (error_count_++ == 0) {
+      first_error_message_ = message;
+    }
+  }
+
   void finish_scan(size_t index, ScanResult result) {
     ++finished_count_;
-    if (result.fields.contains("error") && error_count_++ == 0) {
-      first_error_message_ = result.fields["error"];
+    if (result.fields.contains("error")) {
+      count_error(result.fields["error"]);
     }
     // An earlier run's overlay of that name may show another patient.
     if (std::error_code ignored; result.fields.contains("error") && !overlay_paths_.empty()) {
       std::filesystem::remove(overlay_paths_[index], ignored);
+    }
+    if (result.success) {
+      result.logits = backlog_.add_logits(std::move(result.success->result->logits_fixed_point));
     }
     unprinted_results_.emplace(index, std::move(result));
     while (auto next_result = unprinted_results_.extract(printed_count_)) {
@@ -301,16 +316,29 @@ class InferRun {
     start_scans();
   }
 
-  // The time to print a mask depends on its values, so scans wait for it only if the output has fallen far behind.
+  // Runs on `printer_`.
+  nlohmann::ordered_json describe_scan_result(size_t index, const ScanResult& result) {
+    if (!result.success) {
+      return result.fields;
+    }
+    Result<std::vector<int64_t>> logits = backlog_.take_logits(*result.logits);
+    if (!logits.is_ok()) {
+      loop_.post([this, message = logits.get_error().message] { count_error(message); });
+      return describe_failure(scans_[index].string(), logits.get_error());
+    }
+    result.success->result->logits_fixed_point = *std::move(logits);
+    auto line = describe_response(scans_[index].string(), version_->manifest, *result.success, result.latency);
+    line.update(result.fields);
+    return line;
+  }
+
+  // The time to print a mask depends on its values, so no scan waits for it.
   void print_result(size_t index, ScanResult result) {
     ++printing_count_;
     run_in_background(
         printer_, 0, loop_,
         [this, index, result = std::move(result)] {
-          auto line = result.success ? describe_response(scans_[index].string(), version_->manifest, *result.success,
-                                                         result.latency)
-                                     : nlohmann::ordered_json::object();
-          line.update(result.fields);
+          const nlohmann::ordered_json line = describe_scan_result(index, result);
           progress_.erase_line();
           try {
             print_scan_result(line, options_.hospital.prints_json);
@@ -362,6 +390,8 @@ class InferRun {
   std::string first_error_message_;
   std::map<size_t, ScanResult> unprinted_results_;
   ProgressBar progress_;  // Only `printer_` uses it.
+  ResultBacklog backlog_{get_temporary_directory(), backlog_writer_};
+  WorkerPool backlog_writer_{1};
   WorkerPool printer_{1};
   imaging::DecoderPool decoder_processes_;
   WorkerPool decoders_;

@@ -1,0 +1,87 @@
+#include "cli/result_backlog.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <numeric>
+
+#include "base/file.h"
+#include "base/testing/error_matcher.h"
+#include "base/testing/simulated_event_loop.h"
+
+namespace twinfer::cli {
+namespace {
+
+class ResultBacklogTest : public ::testing::Test {
+ protected:
+  static constexpr size_t kResultCount = 2 * ResultBacklog::kMaxResidentCount;
+
+  ResultBacklogTest() { std::filesystem::create_directory(directory_); }
+  ~ResultBacklogTest() override { std::filesystem::remove(directory_); }
+
+  static std::vector<int64_t> create_logits(size_t index) {
+    std::vector<int64_t> logits(1000 + index);
+    std::iota(logits.begin(), logits.end(), -static_cast<int64_t>(index));
+    return logits;
+  }
+
+  void fill_backlog() {
+    for (size_t index = 0; index < kResultCount; ++index) {
+      entries_.push_back(backlog_.add_logits(create_logits(index)));
+      loop_.run_for(std::chrono::seconds(1));
+    }
+  }
+
+  void expect_all_logits() {
+    for (size_t index = 0; index < kResultCount; ++index) {
+      const Result<std::vector<int64_t>> logits = backlog_.take_logits(*entries_[index]);
+      ASSERT_TRUE(logits.is_ok());
+      EXPECT_EQ(*logits, create_logits(index));
+    }
+  }
+
+  std::filesystem::path find_backlog_file() const {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      if (std::error_code ignored; std::filesystem::read_symlink(entry, ignored).parent_path() == directory_) {
+        return entry;
+      }
+    }
+    return {};
+  }
+
+  const std::filesystem::path directory_ =
+      std::filesystem::canonical(::testing::TempDir()) / fmt::format("result-backlog-{}", getpid());
+  testing::SimulatedEventLoop loop_;
+  testing::SimulatedExecutor writer_{loop_};
+  ResultBacklog backlog_{directory_, writer_};
+  std::vector<std::shared_ptr<ResultBacklog::Entry>> entries_;
+};
+
+TEST_F(ResultBacklogTest, MovesALongBacklogToAnEncryptedFileWithoutAName) {
+  fill_backlog();
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+  const Result<std::string> contents = read_file(find_backlog_file(), size_t{1} << 20);
+  ASSERT_TRUE(contents.is_ok());
+  EXPECT_GE(contents->size(), (kResultCount - ResultBacklog::kMaxResidentCount) * 1000 * sizeof(int64_t));
+  const int64_t logit = 500;
+  EXPECT_EQ(contents->find(std::string_view(reinterpret_cast<const char*>(&logit), sizeof(logit))), std::string::npos);
+  expect_all_logits();
+}
+
+TEST_F(ResultBacklogTest, KeepsTheLogitsInMemoryWithoutATemporaryDirectory) {
+  std::filesystem::remove(directory_);
+  fill_backlog();
+  expect_all_logits();
+}
+
+TEST_F(ResultBacklogTest, ReturnsNoCorruptLogits) {
+  fill_backlog();
+  const int descriptor = open(find_backlog_file().c_str(), O_WRONLY | O_CLOEXEC);
+  ASSERT_EQ(write(descriptor, "corrupt!", 8), 8);
+  close(descriptor);
+  EXPECT_THAT(backlog_.take_logits(*entries_[ResultBacklog::kMaxResidentCount]),
+              IsError(ErrorCode::kIoFailure, "corrupt"));
+}
+
+}  // namespace
+}  // namespace twinfer::cli
