@@ -28,9 +28,17 @@ std::array<SharePayload, 2> split_input(std::span<const uint32_t> input, Party s
 
 }  // namespace
 
-Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
-                 std::span<const uint32_t> input, const admission::AttemptClass& attempt_class)
-    : channel_(channel), version_(version), id_(AttemptId::generate(random)) {
+size_t get_upload_bytes(const model::ModelVersion& version) {
+  return model::get_input_shape(version.manifest).get_element_count() * sizeof(uint32_t);
+}
+
+size_t get_download_bytes(const model::ModelVersion& version) {
+  return 2 * model::get_output_element_count(version.manifest.program) * sizeof(uint32_t);
+}
+
+Attempt::Attempt(PairChannel& channel, TransferBudget& budget, RandomSource& random, const model::ModelVersion& version,
+                 std::span<const uint32_t> input, const admission::AttemptClass& attempt_class, bool is_urgent)
+    : channel_(channel), budget_(budget), version_(version), id_(AttemptId::generate(random)) {
   wire::Attempt header;
   header.set_attempt_id(id_.to_bytes());
   header.set_version_id(version.id.to_bytes());
@@ -39,25 +47,37 @@ Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelV
   header.set_is_probe(attempt_class.is_probe);
   const Party seed_party = channel.select_seed_party();
   std::array<SharePayload, 2> shares = split_input(input, seed_party, random);
-  upload_ = channel.get_upload_window().start_upload(shares[0].payload.size() + shares[1].payload.size());
+  upload_ = channel.get_upload_window().start_upload(shares[0].payload.size() + shares[1].payload.size(),
+                                                     attempt_class.is_bulk && !is_urgent);
+  budget.reserve_bytes(version.id, get_upload_bytes(version) + get_download_bytes(version));
   channel.open_attempt(header, std::move(shares), seed_party);
 }
 
 Attempt::~Attempt() {
-  if (!has_output()) {
+  if (has_output()) {
+    budget_.record_transfer(get_download_bytes(version_), get_transfer_duration());
+  } else {
     cancel_attempt();
   }
-  if (upload_) {
-    channel_.get_upload_window().finish_upload(*upload_, /*is_accepted=*/false);
-  }
+  finish_upload(/*is_accepted=*/false);
+  budget_.release_bytes(version_.id, get_download_bytes(version_));
   channel_.close_attempt();
 }
 
 void Attempt::mark_accepted() {
   is_accepted_ = true;
-  if (upload_) {
-    channel_.get_upload_window().finish_upload(*upload_, /*is_accepted=*/true);
-    upload_.reset();
+  finish_upload(/*is_accepted=*/true);
+}
+
+void Attempt::finish_upload(bool is_accepted) {
+  if (!upload_) {
+    return;
+  }
+  channel_.get_upload_window().finish_upload(*upload_, is_accepted);
+  upload_.reset();
+  budget_.release_bytes(version_.id, get_upload_bytes(version_));
+  if (is_accepted) {
+    budget_.record_transfer(get_upload_bytes(version_), get_transfer_duration());
   }
 }
 

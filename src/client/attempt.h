@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/pair_channel.h"
+#include "client/transfer_budget.h"
 #include "model/digest.h"
 #include "model/evaluator.h"
 #include "model/version.h"
@@ -36,11 +37,15 @@ struct OutputShares {
 // No retry, choice of pair or further request may depend on the result (docs/internals/security.md).
 AttemptResult reconstruct_result(const model::ModelVersion& version, const OutputShares& output);
 
+// Of one attempt: the input share, and both output shares.
+size_t get_upload_bytes(const model::ModelVersion& version);
+size_t get_download_bytes(const model::ModelVersion& version);
+
 class Attempt {
  public:
-  // Splits `input` and sends the shares. `channel` and `version` outlive the attempt.
-  Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
-          std::span<const uint32_t> input, const admission::AttemptClass& attempt_class);
+  // Splits `input` and sends the shares. `channel`, `budget` and `version` outlive the attempt.
+  Attempt(PairChannel& channel, TransferBudget& budget, RandomSource& random, const model::ModelVersion& version,
+          std::span<const uint32_t> input, const admission::AttemptClass& attempt_class, bool is_urgent);
   // Cancels the attempt at the servers, unless it has a result.
   ~Attempt();
   Attempt(const Attempt&) = delete;
@@ -50,6 +55,8 @@ class Attempt {
   PairChannel& get_channel() const { return channel_; }
   bool is_accepted() const { return is_accepted_; }
   void mark_accepted();
+  // The time since the attempt's start in which its pair's shares have moved. It counts toward no timeout.
+  Duration get_transfer_duration() const { return channel_.get_transfer_duration() - initial_transfer_duration_; }
   // Frees the shares if they are still unmatched. An accepted attempt runs on, and may return its result.
   void cancel_attempt();
 
@@ -61,9 +68,13 @@ class Attempt {
   OutputShares take_output() { return std::move(output_); }
 
  private:
+  void finish_upload(bool is_accepted);
+
   PairChannel& channel_;
+  TransferBudget& budget_;
   const model::ModelVersion& version_;
   const AttemptId id_;
+  const Duration initial_transfer_duration_ = channel_.get_transfer_duration();
   std::optional<UploadWindow::Upload> upload_;  // Until the acceptance.
   bool is_accepted_ = false;
   bool is_cancelled_ = false;

@@ -306,7 +306,8 @@ void Client::check_expiry(PendingRequest& pending) {
   const auto& [pair_id, attempt] =
       *std::ranges::max_element(pending.attempts, {}, [](const auto& entry) { return entry.second->is_accepted(); });
   const bool is_accepted = attempt->is_accepted();
-  Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
+  Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout) +
+                     std::min<Duration>(attempt->get_transfer_duration(), wire::kMaxTransferDuration);
   if (is_accepted && loop_.get_time() - pending.submission_time >= timeout) {
     const admission::PairLoad load =
         attempt->get_channel().get_state(pending.request.version->id).load.value_or(admission::PairLoad());
@@ -367,10 +368,17 @@ std::set<PairId> Client::list_congested_pairs(bool is_bulk) const {
     return window.was_last_upload_slow() && window.exceeds_bulk_minimum() && channel->is_usable();
   });
   const bool must_skip_slow_pairs = is_bulk && slow_pair_count >= admission::kMinSubsetSize;
+  size_t open_bytes = 0;
+  size_t window_bytes = admission::kMinSubsetSize * UploadWindow::kMinLiveBytes;
+  for (PairChannel* channel : channels) {
+    open_bytes += channel->get_upload_window().get_open_bytes();
+    window_bytes += channel->get_upload_window().get_accepted_bytes();
+  }
   std::set<PairId> congested_ids;
   for (PairChannel* channel : channels) {
     const UploadWindow& window = channel->get_upload_window();
-    if (window.is_full(is_bulk) || (must_skip_slow_pairs && window.was_last_upload_slow())) {
+    if (window.is_full(is_bulk, open_bytes >= window_bytes) || channel->has_slow_download() ||
+        (must_skip_slow_pairs && window.was_last_upload_slow())) {
       congested_ids.insert(channel->get_pair().id);
     }
   }
@@ -379,14 +387,15 @@ std::set<PairId> Client::list_congested_pairs(bool is_bulk) const {
 
 // A slow uplink also delays the other pairs' shares, and a second attempt would only lengthen its queue.
 bool Client::has_slow_path(PairChannel& channel) const {
-  return channel.get_upload_window().is_stalled(UploadWindow::kSlowUploadDuration) &&
+  return channel.get_upload_window().is_path_slow() && !channel.is_downloading() &&
          std::ranges::all_of(pool_.get_channels(), [&](PairChannel* other) {
            return other == &channel || other->get_upload_window().is_idle_and_fast();
          });
 }
 
 bool Client::has_stalled_upload(PairId pair_id) const {
-  return pool_.get_channel(pair_id).get_upload_window().is_stalled();
+  PairChannel& channel = pool_.get_channel(pair_id);
+  return channel.get_upload_window().is_stalled() || channel.has_slow_download();
 }
 
 bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
@@ -397,7 +406,12 @@ bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
                               ? pending.request.pair_id == pair_id
                               : (!checked_pair_ids_ || checked_pair_ids_->contains(pair_id)) &&
                                     placements_.is_eligible(pair_id, *pending.request.version, get_wait_time(pending));
-  return now < pending.deadline && is_allowed &&
+  const model::ModelVersion& version = *pending.request.version;
+  // A stalled attempt must not keep its own second attempt out of the budget.
+  const bool fits_budget =
+      !pending.attempts.empty() ||
+      transfer_budget_.can_reserve(version.id, get_upload_bytes(version) + get_download_bytes(version));
+  return now < pending.deadline && is_allowed && fits_budget &&
          (retry_time == pending.earliest_retry_times.end() || retry_time->second <= now);
 }
 
@@ -420,7 +434,8 @@ void Client::start_attempt(RequestIndex index, PairId pair_id, const admission::
   }
   const Request& request = pending.request;
   const auto& attempt = pending.attempts[pair_id] =
-      std::make_unique<Attempt>(pool_.get_channel(pair_id), random_, *request.version, request.input, attempt_class);
+      std::make_unique<Attempt>(pool_.get_channel(pair_id), transfer_budget_, random_, *request.version, request.input,
+                                attempt_class, request.priority == admission::Priority::kUrgent);
   open_attempts_.emplace(attempt->get_id(), OpenAttempt{index, attempt.get()});
   pending.summaries.push_back({.pair_id = pair_id, .start_time = loop_.get_time()});
   pending.last_pair_id = pair_id;

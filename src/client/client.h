@@ -35,7 +35,8 @@ struct Request {
   std::shared_ptr<const model::ModelVersion> version;
   // From model::quantize_pixels() or model::quantize_onnx_tensor().
   RingArray input;
-  // From the submission. The request waits for capacity until then, and no attempt starts later.
+  // From the submission. The request waits for capacity until then, and no attempt starts later. The time in
+  // which an attempt's shares move is added to its timeouts.
   Duration deadline = std::chrono::seconds(10);
   admission::Priority priority = admission::Priority::kLive;
   // How long the scan has waited before the submission. It counts toward the latency target, and not the deadline.
@@ -209,6 +210,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   FleetReporter reporter_{loop_, pool_, options_.get_day};
   ModelResolver resolver_;
   admission::Router router_;
+  TransferBudget transfer_budget_{loop_};
   std::map<RequestIndex, PendingRequest> requests_;
   std::map<AttemptId, OpenAttempt> open_attempts_;
   RequestIndex next_request_index_ = 0;

@@ -232,8 +232,7 @@ TEST_F(UplinkTest, ScansDoNotWaitForTheWindowOfAStalledUpload) {
   EXPECT_GE(count_responses(RequestStatus::kSucceeded), 3);
 }
 
-// A known failure.
-TEST_F(UplinkTest, DISABLED_NoUrgentShareWaitsLongOnASlowUplinkToManyPairs) {
+TEST_F(UplinkTest, NoUrgentShareWaitsLongOnASlowUplinkToManyPairs) {
   start_batch_on_sixteen_pairs(admission::Priority::kUrgent);
   wait_for_responses(60s);
   EXPECT_LT(get_longest_upload_s(), 5);

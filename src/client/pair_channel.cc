@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/lifecycle.h"
+#include "model/program.h"
 #include "wire/load_codec.h"
 
 namespace twinfer::client {
@@ -13,7 +14,9 @@ using namespace std::chrono_literals;
 constexpr std::array kParties = {Party::kLeader, Party::kFollower};
 constexpr size_t kMaxHeaderBytes = size_t{512} << 10;  // Holds the signed records of a model answer.
 constexpr size_t kMaxPayloadBytes = size_t{64} << 20;
-constexpr size_t kMaxQueuedBytes = size_t{16} << 20;
+constexpr size_t kMaxQueuedBytes = 3 * model::kMaxInputShareBytes;
+// Well below the time for which a leader awaits an attempt's second share without such a report.
+constexpr Duration kUploadReportInterval = 1s;
 constexpr Duration kMinReconnectDelay = 100ms;
 constexpr uint32_t kMaxReconnectDoublingCount = 3;
 
@@ -32,7 +35,65 @@ PairChannel::PairChannel(EventLoop& loop, transport::Network& network, RandomSou
   }
 }
 
+bool PairChannel::update_upload(Party party) {
+  Link& link = get_link(party);
+  if (link.undelivered_shares.empty()) {
+    return false;
+  }
+  const uint64_t previous_count = link.delivered_byte_count;
+  link.delivered_byte_count = std::max(previous_count, link.connection->read_delivered_byte_count());
+  while (!link.undelivered_shares.empty() && link.undelivered_shares.front().end_offset <= link.delivered_byte_count) {
+    link.undelivered_shares.pop_front();
+  }
+  const bool has_progress = link.delivered_byte_count > previous_count;
+  for (UndeliveredShare& share : link.undelivered_shares) {
+    if (has_progress && loop_.get_time() - share.report_time >= kUploadReportInterval &&
+        get_protocol_version(get_partner(party)) >= wire::kFirstClientVersionWithUploadProgress) {
+      share.report_time = loop_.get_time();
+      wire::ClientRequest request;
+      request.set_uploading_attempt_id(share.attempt_id);
+      send_request(get_partner(party), request);
+    }
+  }
+  upload_window_.add_delivered_bytes(link.delivered_byte_count - previous_count);
+  return has_progress;
+}
+
+void PairChannel::update_transfers() {
+  const TimePoint now = loop_.get_time();
+  bool has_progress = false;
+  bool has_incomplete_share = false;
+  size_t undelivered_bytes = 0;
+  for (const Party party : kParties) {
+    Link& link = get_link(party);
+    if (!link.connection) {
+      continue;
+    }
+    const transport::ReceiveProgress progress = link.connection->get_receive_progress();
+    if (progress.is_inside_payload && progress.payload_byte_count > link.receive_progress.payload_byte_count) {
+      link.last_message_time = now;
+      has_progress = true;
+    }
+    link.receive_progress = progress;
+    has_progress |= update_upload(party);
+    if (!link.undelivered_shares.empty()) {
+      undelivered_bytes += link.undelivered_shares.back().end_offset - link.delivered_byte_count;
+    }
+    has_incomplete_share |= progress.is_inside_payload || !link.undelivered_shares.empty();
+  }
+  upload_window_.set_undelivered_bytes(undelivered_bytes);
+  if (has_progress && transfer_time_) {
+    transfer_duration_ += now - *transfer_time_;
+  }
+  if (!has_incomplete_share) {
+    transfer_time_.reset();
+  } else if (has_progress || !transfer_time_) {
+    transfer_time_ = now;
+  }
+}
+
 void PairChannel::maintain_connections() {
+  update_transfers();
   const TimePoint now = loop_.get_time();
   for (const Party party : kParties) {
     const Link& link = get_link(party);
@@ -54,7 +115,22 @@ bool PairChannel::is_ready() const {
 
 bool PairChannel::is_reachable(Party party) const { return get_link(party).load && !is_silent(get_link(party)); }
 
+bool PairChannel::is_downloading() const {
+  return (links_[0].receive_progress.is_inside_payload || links_[1].receive_progress.is_inside_payload) &&
+         is_reachable(Party::kLeader) && is_reachable(Party::kFollower);
+}
+
+bool PairChannel::has_slow_download() const {
+  return std::ranges::any_of(links_, [&](const Link& link) {
+    return link.receive_progress.is_inside_payload &&
+           loop_.get_time() - link.last_complete_message_time > UploadWindow::kSlowUploadDuration;
+  });
+}
+
 bool PairChannel::is_stalled() const {
+  if (is_downloading()) {
+    return false;
+  }
   return std::ranges::any_of(
              links_,
              [&](const Link& link) { return !link.load || link.load->is_partner_silent() || is_silent(link); }) ||
@@ -87,7 +163,7 @@ admission::PairState PairChannel::get_state(ModelVersionId version_id) const {
 
 bool PairChannel::is_lagging(AttemptId attempt_id) const {
   const std::optional<wire::LoadReport>& load = get_link(Party::kLeader).load;
-  return load && std::ranges::count(load->lagging_attempt_ids(), attempt_id.to_bytes()) > 0;
+  return load && !is_downloading() && std::ranges::count(load->lagging_attempt_ids(), attempt_id.to_bytes()) > 0;
 }
 
 size_t PairChannel::get_running_scan_count() const {
@@ -146,7 +222,16 @@ void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<SharePay
   for (const Party party : kParties) {
     request.mutable_attempt()->set_is_seed(party == seed_party);
     request.mutable_attempt()->set_share_checksum(shares[get_party_index(party)].checksum);
+    Link& link = get_link(party);
+    const uint64_t begin_offset = link.connection ? link.connection->get_sent_byte_count() : 0;
     send_request(party, request, std::move(shares[get_party_index(party)].payload));
+    if (link.connection && party != seed_party) {
+      if (link.undelivered_shares.empty()) {
+        link.delivered_byte_count = begin_offset;
+      }
+      link.undelivered_shares.push_back(
+          {attempt.attempt_id(), link.connection->get_sent_byte_count(), loop_.get_time()});
+    }
   }
 }
 
@@ -194,10 +279,10 @@ void PairChannel::handle_connection(Party party, Result<std::unique_ptr<transpor
     return;
   }
   link.connection = *std::move(connection);
-  link.last_message_time = loop_.get_time();
+  link.last_message_time = link.last_complete_message_time = loop_.get_time();
   link.handshake_duration = link.last_message_time - link.connect_time;
   link.connection->start_receiving(
-      {.max_header_bytes = kMaxHeaderBytes, .max_payload_bytes = kMaxPayloadBytes},
+      {.max_header_bytes = kMaxHeaderBytes, .max_payload_bytes = kMaxPayloadBytes, .needs_exact_progress = true},
       {.on_message = [this, party](transport::Message message) { handle_message(party, std::move(message)); },
        .on_closed = [this, party](const Error& error) { fail_link(party, error); }});
   observer_.handle_connection(*this, party);
@@ -210,8 +295,10 @@ void PairChannel::handle_message(Party party, transport::Message message) {
     return;
   }
   Link& link = get_link(party);
-  link.last_message_time = loop_.get_time();
-  if (response->has_load()) {
+  link.last_message_time = link.last_complete_message_time = loop_.get_time();
+  if (response->has_update()) {
+    update_transfers();  // An acceptance opens the upload window at once.
+  } else if (response->has_load()) {
     link.load = response->load();
     link.load_time = link.last_message_time;
     link.failure_count = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -25,7 +26,8 @@ struct SharePayload {
 
 class PairChannel {
  public:
-  // A server reports its load at least every 500 ms. Routing avoids a silent leader sooner: see is_stalled().
+  // A server is silent while no byte arrives from it. It reports its load at least every 500 ms, unless an output share
+  // occupies the connection. Routing avoids a silent leader sooner: see is_stalled().
   static constexpr Duration kStallTimeout = std::chrono::milliseconds(1200);
   static constexpr Duration kDisconnectTimeout = std::chrono::seconds(10);
 
@@ -56,6 +58,12 @@ class PairChannel {
   bool is_reachable(Party party) const;
   // A server or its partner is silent beyond admission::kLagLimit, so open attempts make no progress.
   bool is_stalled() const;
+  // An output share is incomplete, and neither server is silent. The load reports are then late, and prove no stall.
+  bool is_downloading() const;
+  // The servers' further responses wait behind an output share that has taken over UploadWindow::kSlowUploadDuration.
+  bool has_slow_download() const;
+  // The total time in which bytes of an incomplete input or output share have moved.
+  Duration get_transfer_duration() const { return transfer_duration_; }
   bool is_usable() const { return is_ready() && !is_stalled(); }
   // A server reports that it admits no attempt, for example because its ledger cannot be written.
   bool has_unready_report() const;
@@ -70,6 +78,10 @@ class PairChannel {
   // From the leader's last report.
   admission::PairState get_state(ModelVersionId version_id) const;
   bool is_lagging(AttemptId attempt_id) const;
+  // Null without a report.
+  const wire::LoadReport* find_leader_report() const {
+    return get_link(Party::kLeader).load ? &*get_link(Party::kLeader).load : nullptr;
+  }
   // Zero without a report.
   size_t get_running_scan_count() const;
   // The pair has a weight mask for the version.
@@ -102,6 +114,11 @@ class PairChannel {
   void send_request(Party party, const wire::ClientRequest& request, transport::Payload payload = {});
 
  private:
+  struct UndeliveredShare {
+    std::string attempt_id;
+    uint64_t end_offset = 0;  // See Connection::get_sent_byte_count().
+    TimePoint report_time;    // Of its start, or of the last report of its progress.
+  };
   struct Link {
     std::unique_ptr<transport::Connection> connection;
     bool is_connecting = false;
@@ -113,13 +130,20 @@ class PairChannel {
     std::optional<wire::LoadReport> load;
     wire::ServableVersions servable_versions;
     TimePoint load_time;
-    TimePoint last_message_time;
+    TimePoint last_message_time;  // Or of the last bytes of an incomplete one.
+    TimePoint last_complete_message_time;
+    transport::ReceiveProgress receive_progress;
+    uint64_t delivered_byte_count = 0;
+    std::deque<UndeliveredShare> undelivered_shares;
   };
 
   Link& get_link(Party party) { return links_[get_party_index(party)]; }
   const Link& get_link(Party party) const { return links_[get_party_index(party)]; }
   bool is_silent(const Link& link) const { return loop_.get_time() - link.last_message_time >= kStallTimeout; }
   std::optional<std::string_view> find_unready_reason(const Link& link) const;
+  void update_transfers();
+  // Returns whether bytes of a share have arrived since the last call.
+  bool update_upload(Party party);
   void connect_link(Party party);
   void handle_connection(Party party, Result<std::unique_ptr<transport::Connection>> connection);
   void handle_message(Party party, transport::Message message);
@@ -133,6 +157,9 @@ class PairChannel {
   std::array<Link, 2> links_;
   size_t attempt_count_ = 0;
   UploadWindow upload_window_{loop_};
+  Duration transfer_duration_{};
+  // Of the last progress of an incomplete share. Empty if there is no such share.
+  std::optional<TimePoint> transfer_time_;
   TimePoint last_ready_time_;
   std::optional<TimePoint> demand_time_;  // Empty if the leader knows of no demand.
   Lifetime lifetime_;

@@ -21,6 +21,8 @@ class AttemptClient {
   virtual void send_update(const wire::AttemptUpdate& update, Buffer payload) = 0;
   // True if the client has cancelled the attempt or disconnected.
   virtual bool is_abandoned() const = 0;
+  // True if the client has reported progress of the other share's upload since the last call.
+  virtual bool take_upload_progress() = 0;
   // The attempt no longer counts against its hospital's queue.
   virtual void release_queue_quota() = 0;
 };
@@ -57,6 +59,7 @@ class Attempt {
 
   const AttemptRequest& get_request() const { return request_; }
   bool is_abandoned() const { return client_->is_abandoned(); }
+  bool take_upload_progress() { return client_->take_upload_progress(); }
   bool is_accepted() const { return acceptance_time_.has_value(); }
   // Returns false if the attempt was already marked.
   bool mark_withdrawn() { return !std::exchange(is_withdrawn_, true); }

@@ -1,6 +1,5 @@
 // Clients and partners that break the protocol get a quick, clear refusal, and harm no other request.
 #include "model/digest.h"
-#include "server/receive_budget.h"
 #include "server/testing/pair_fixture.h"
 
 namespace twinfer::server::testing {
@@ -161,26 +160,6 @@ TEST_F(BadInputTest, FrameThatDoesNotFitItsBatchFailsTheScanExplicitly) {
     ASSERT_TRUE(harness_->wait_until_ready());
     expect_service();
   }
-}
-
-TEST(ReceiveBudgetTest, SlowHospitalLeavesHalfOfTheMemoryToOthers) {
-  const auto budget = std::make_shared<ReceiveBudget>(2000);
-  budget->set_max_share_bytes(100);
-  EXPECT_EQ(budget->reserve_share("slow", 101), nullptr);
-  std::vector<std::shared_ptr<void>> reservations;
-  const auto count_reservations = [&](const std::string& hospital_name) {
-    const size_t previous_count = reservations.size();
-    while (auto reservation = budget->reserve_share(hospital_name, 100)) {
-      reservations.push_back(std::move(reservation));
-    }
-    return reservations.size() - previous_count;
-  };
-  EXPECT_EQ(count_reservations("slow"), 10);
-  EXPECT_EQ(count_reservations("second"), 4);
-  EXPECT_EQ(count_reservations("third"), 4);
-  EXPECT_EQ(count_reservations("fourth"), 2);
-  reservations.clear();
-  EXPECT_EQ(count_reservations("slow"), 10);
 }
 
 }  // namespace

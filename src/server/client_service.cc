@@ -14,7 +14,12 @@ using namespace std::chrono_literals;
 static_assert(std::endian::native == std::endian::little, "shares are copied to and from the wire as they are");
 
 // Bounds the number of queued attempts with small inputs.
-constexpr size_t kMinChargedBytes = size_t{64} << 10;
+constexpr size_t kMinChargedBytes = size_t{16} << 10;
+// Three hospitals can each download the largest output share.
+constexpr size_t kMinOutputBudgetBytes =
+    4 * (model::kMaxOutputElementCount + model::kMaxMaskElementCount) * sizeof(uint32_t);
+// Reports do not pile up for a client that has stopped reading.
+constexpr size_t kMaxQueuedBytesBeforeReport = size_t{64} << 10;
 constexpr size_t kMaxDescriptionBytes = 1024;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kFollowerReportInterval = 400ms;
@@ -50,17 +55,15 @@ InputShare decode_input_share(const model_store::StoredModel* model, bool is_see
 class ClientService::Responder final : public AttemptClient {
  public:
   Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, ModelVersionId version_id,
-            Hospital& hospital, size_t charged_bytes, std::string hospital_name, std::string model_name)
+            Hospital& hospital, std::string hospital_name, std::string model_name)
       : service_(service),
         client_id_(client_id),
         attempt_id_(attempt_id),
         version_id_(version_id),
         hospital_(&hospital),
-        charged_bytes_(charged_bytes),
         hospital_name_(std::move(hospital_name)),
         model_name_(std::move(model_name)) {
     ++hospital.queued_count;
-    service_.queued_bytes_ += charged_bytes_;
   }
   Responder(const Responder&) = delete;
   Responder& operator=(const Responder&) = delete;
@@ -71,11 +74,22 @@ class ClientService::Responder final : public AttemptClient {
     }
   }
 
+  void set_reservations(std::shared_ptr<void> input_reservation, std::shared_ptr<void> output_reservation) {
+    input_reservation_ = std::move(input_reservation);
+    output_reservation_ = std::move(output_reservation);
+  }
+  const std::string& get_hospital_name() const { return hospital_name_; }
+
   void send_update(const wire::AttemptUpdate& update, Buffer payload) override {
-    if (const Client* client = find_client()) {
+    if (Client* client = find_client()) {
       wire::ClientResponse response;
       *response.mutable_update() = update;
+      const size_t payload_bytes = payload.size();
       client->connection->send_message(response, std::move(payload));
+      if (update.has_output()) {
+        client->queued_outputs.push_back(
+            {client->connection->get_sent_byte_count(), payload_bytes, std::move(output_reservation_)});
+      }
     }
     if (update.has_accepted()) {
       service_.offer_allocator_.record_admission(version_id_, service_.server_.loop.get_time());
@@ -86,12 +100,16 @@ class ClientService::Responder final : public AttemptClient {
   }
   bool is_abandoned() const override {
     const Client* client = find_client();
-    return client == nullptr || client->open_attempts.at(attempt_id_);
+    return client == nullptr || client->open_attempts.at(attempt_id_).is_cancelled;
+  }
+  bool take_upload_progress() override {
+    Client* client = find_client();
+    return client != nullptr && std::exchange(client->open_attempts.at(attempt_id_).has_upload_progress, false);
   }
   void release_queue_quota() override {
     if (Hospital* hospital = std::exchange(hospital_, nullptr)) {
       --hospital->queued_count;
-      service_.queued_bytes_ -= charged_bytes_;
+      input_reservation_.reset();
     }
   }
 
@@ -106,7 +124,8 @@ class ClientService::Responder final : public AttemptClient {
   AttemptId attempt_id_;
   ModelVersionId version_id_;
   Hospital* hospital_;
-  size_t charged_bytes_;
+  std::shared_ptr<void> input_reservation_;
+  std::shared_ptr<void> output_reservation_;
   std::string hospital_name_;
   std::string model_name_;
 };
@@ -122,12 +141,14 @@ ClientService::ClientService(ServerContext& server, UsageRecorder& usage, Callba
       usage_(usage),
       supply_monitor_(server.config.location.party),
       callbacks_(std::move(callbacks)),
-      receive_budget_(std::make_shared<ReceiveBudget>(server.get_receive_memory_bytes())) {
+      receive_budget_(std::make_shared<ReceiveBudget>(server.get_input_memory_bytes())),
+      output_budget_(
+          std::make_shared<ReceiveBudget>(std::max(server.get_input_memory_bytes(), kMinOutputBudgetBytes))) {
   server_.loop.post(lifetime_.bind_callback([this] { broadcast_load(); }));
 }
 
 void ClientService::handle_catalog_change() {
-  size_t max_share_bytes = sizeof(Seed::bytes);
+  size_t max_share_bytes = kMinChargedBytes;
   for (const auto& [version_id, model] : server_.catalog.get_versions()) {
     max_share_bytes = std::max(max_share_bytes, get_share_bytes(*model));
   }
@@ -149,7 +170,7 @@ void ClientService::accept_connection(std::unique_ptr<transport::Connection> con
     }
   };
   auto reserve_share = [budget = receive_budget_, name = connection->get_peer().organisation](size_t byte_count) {
-    return budget->reserve_share(name, byte_count);
+    return budget->reserve_share(name, std::max(byte_count, kMinChargedBytes));
   };
   connection->start_receiving({.max_header_bytes = model::kMaxHospitalHeaderBytes,
                                .max_payload_bytes = kMaxInputBytes,
@@ -157,7 +178,9 @@ void ClientService::accept_connection(std::unique_ptr<transport::Connection> con
                               {.on_message = on_message,
                                .on_closed = [this, client_id](const Error& error) { close_client(client_id, error); },
                                .on_sent = nullptr});
-  clients_[client_id].connection = std::move(connection);
+  clients_[client_id] = {.connection = std::move(connection),
+                         .upload_start_time = server_.loop.get_time(),
+                         .download_start_time = server_.loop.get_time()};
   const wire::LoadReport report = callbacks_.report_load();
   send_load(client_id, report);
   // Unless the last broadcast is still current, the next poll sends the state to every client.
@@ -172,6 +195,40 @@ void ClientService::close_client(uint64_t client_id, const Error& error) {
   clients_.erase(client_id);
 }
 
+size_t ClientService::count_unreserved_bytes(Client& client) const {
+  size_t byte_count = client.connection->get_queued_byte_count();
+  const uint64_t written_byte_count = client.connection->get_sent_byte_count() - byte_count;
+  std::deque<QueuedOutput>& outputs = client.queued_outputs;
+  for (; !outputs.empty() && outputs.front().end_offset <= written_byte_count; outputs.pop_front()) {
+    client.download_start_time = server_.loop.get_time();
+  }
+  for (const QueuedOutput& output : outputs) {
+    byte_count -= std::min(byte_count, output.byte_count);
+  }
+  return byte_count;
+}
+
+// A share holds its reservation during its transfer, so no client may prolong that indefinitely.
+void ClientService::close_slow_transfers() {
+  const TimePoint now = server_.loop.get_time();
+  receive_budget_->expire_waiters(now);
+  output_budget_->expire_waiters(now);
+  for (auto next = clients_.begin(); next != clients_.end();) {
+    auto& [client_id, client] = *next++;
+    if (!client.connection->get_receive_progress().is_inside_payload) {
+      client.upload_start_time = now;
+    }
+    if (client.queued_outputs.empty()) {
+      client.download_start_time = now;
+    }
+    if (now - std::min(client.upload_start_time, client.download_start_time) > wire::kMaxTransferDuration) {
+      close_client(uint64_t{client_id},
+                   make_error(ErrorCode::kDeadlineExceeded, "the transfer of a share took over {} s",
+                              to_seconds(wire::kMaxTransferDuration)));
+    }
+  }
+}
+
 // The connection with the most unread bytes goes first, so that the hospital's other connections stay open.
 void ClientService::close_slow_readers() {
   struct Backlog {
@@ -179,8 +236,8 @@ void ClientService::close_slow_readers() {
     std::pair<size_t, uint64_t> largest;  // One connection's bytes, and its client id.
   };
   std::map<std::string, Backlog> backlogs;
-  for (const auto& [client_id, client] : clients_) {
-    if (const size_t byte_count = client.connection->get_queued_byte_count(); byte_count > 0) {
+  for (auto& [client_id, client] : clients_) {
+    if (const size_t byte_count = count_unreserved_bytes(client); byte_count > 0) {
       Backlog& backlog = backlogs[client.connection->get_peer().organisation];
       backlog.byte_count += byte_count;
       backlog.largest = std::max(backlog.largest, {byte_count, client_id});
@@ -200,17 +257,21 @@ bool ClientService::has_unsent_messages() const {
 
 Status ClientService::handle_message(uint64_t client_id, const transport::Message& message) {
   Client& client = clients_.at(client_id);
-  if (client.connection->get_queued_byte_count() > kMaxUnreadBytesPerHospital) {
+  client.upload_start_time = server_.loop.get_time();
+  if (count_unreserved_bytes(client) > kMaxUnreadBytesPerHospital) {
     return make_unread_error();
   }
   TWINFER_ASSIGN_OR_RETURN(const auto request, message.parse_header<wire::ClientRequest>());
   if (request.has_attempt()) {
     return handle_attempt(client_id, request.attempt(), message);
   }
-  if (request.has_cancelled_attempt_id()) {
-    TWINFER_ASSIGN_OR_RETURN(const AttemptId attempt_id, AttemptId::parse_bytes(request.cancelled_attempt_id()));
+  if (const bool is_cancellation = request.has_cancelled_attempt_id();
+      is_cancellation || request.has_uploading_attempt_id()) {
+    TWINFER_ASSIGN_OR_RETURN(
+        const AttemptId attempt_id,
+        AttemptId::parse_bytes(is_cancellation ? request.cancelled_attempt_id() : request.uploading_attempt_id()));
     if (const auto attempt = client.open_attempts.find(attempt_id); attempt != client.open_attempts.end()) {
-      attempt->second = true;
+      (is_cancellation ? attempt->second.is_cancelled : attempt->second.has_upload_progress) = true;
     }
     return {};
   }
@@ -363,17 +424,16 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   TWINFER_ASSIGN_OR_RETURN(const AttemptId attempt_id, AttemptId::parse_bytes(message.attempt_id()));
   TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(message.version_id()));
   // A refusal could not say which of the two attempts it answers.
-  if (!client.open_attempts.emplace(attempt_id, false).second) {
+  if (!client.open_attempts.try_emplace(attempt_id).second) {
     return make_error(ErrorCode::kProtocolViolation, "attempt id {} is in use on this connection", attempt_id.to_hex());
   }
   const std::string& hospital_name = client.connection->get_peer().organisation;
-  Hospital& hospital = hospitals_.at(hospital_name);
-  const size_t charged_bytes = std::max(payload.size(), kMinChargedBytes);
-  const Status quota = check_queue_quota(hospital, charged_bytes);
-
   const TimePoint now = server_.loop.get_time();
   const std::shared_ptr<const model_store::StoredModel> model = server_.catalog.find_version(version_id);
   const std::string model_name = model == nullptr ? "" : model->version->manifest.name;
+  auto owned_responder = std::make_unique<Responder>(*this, client_id, attempt_id, version_id,
+                                                     hospitals_.at(hospital_name), hospital_name, model_name);
+  Responder& responder = *owned_responder;
   auto attempt = std::make_unique<Attempt>(
       server_,
       AttemptRequest{
@@ -383,9 +443,7 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
           .arrival_time = now,
           .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms()), message.is_probe()},
           .share_checksum = message.has_share_checksum() ? std::optional(message.share_checksum()) : std::nullopt},
-      decode_input_share(model.get(), message.is_seed(), payload),
-      std::make_unique<Responder>(*this, client_id, attempt_id, version_id, hospital, charged_bytes, hospital_name,
-                                  model_name));
+      decode_input_share(model.get(), message.is_seed(), payload), std::move(owned_responder));
 
   if (model == nullptr) {
     attempt->send_refusal(make_error(server_.catalog.classify_missing_version(version_id),
@@ -400,9 +458,7 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
                  check_attempt(*model, message.is_seed(), payload.size() + share.discarded_payload_bytes);
              !validity.is_ok()) {
     attempt->send_refusal(validity.get_error(), {});
-  } else if (share.discarded_payload_bytes > 0) {
-    attempt->send_refusal(make_error(ErrorCode::kResourceExhausted, "the server is receiving too many shares at once"));
-  } else if (!quota.is_ok()) {
+  } else if (const Status quota = reserve_attempt(responder, *model, share); !quota.is_ok()) {
     attempt->set_refusal_cause(RefusalCause::kQueueLimit);
     attempt->send_refusal(quota.get_error());
   } else {
@@ -424,14 +480,23 @@ Status ClientService::check_attempt(const model_store::StoredModel& model, bool 
   return {};
 }
 
-Status ClientService::check_queue_quota(const Hospital& hospital, size_t charged_bytes) const {
-  if (hospital.queued_count >= server_.config.max_queued_scans_per_hospital) {
+Status ClientService::reserve_attempt(Responder& responder, const model_store::StoredModel& model,
+                                      const transport::Message& share) {
+  // The count includes this attempt.
+  if (hospitals_.at(responder.get_hospital_name()).queued_count > server_.config.max_queued_scans_per_hospital) {
     return make_error(ErrorCode::kResourceExhausted, "the hospital's queue is full with {} scans",
-                      hospital.queued_count);
+                      server_.config.max_queued_scans_per_hospital);
   }
-  if (!fits_fair_share(queued_bytes_ + charged_bytes, server_.get_queue_memory_bytes(), hospital.queued_count)) {
-    return make_error(ErrorCode::kResourceExhausted, "the server's queue is full with {} bytes", queued_bytes_);
+  if (share.discarded_payload_bytes > 0) {
+    return make_error(ErrorCode::kResourceExhausted, "the server is receiving too many shares at once");
   }
+  std::shared_ptr<void> output_reservation = output_budget_->reserve_share(
+      responder.get_hospital_name(),
+      model::get_output_element_count(model.version->manifest.program) * sizeof(uint32_t));
+  if (output_reservation == nullptr) {
+    return make_error(ErrorCode::kResourceExhausted, "the server holds too many unsent output shares");
+  }
+  responder.set_reservations(share.payload_reservation, std::move(output_reservation));
   return {};
 }
 
@@ -460,6 +525,7 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
 void ClientService::broadcast_load() {
   server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
   close_slow_readers();
+  close_slow_transfers();
   answer_usage_flushes();
   const wire::LoadReport report = callbacks_.report_load();
   if (supply_monitor_.update_versions(server_.catalog, report, callbacks_.get_supply_state, server_.loop.get_time())) {
@@ -486,8 +552,7 @@ void ClientService::broadcast_load() {
   auto entry = std::next(clients_.begin(), ptrdiff_t(++broadcast_count_ % std::max<size_t>(clients_.size(), 1)));
   for (size_t count = 0; count < clients_.size(); ++count, ++entry) {
     entry = entry == clients_.end() ? clients_.begin() : entry;
-    // Reports do not pile up for a client that has stopped reading.
-    if (entry->second.connection->get_queued_byte_count() < kMinChargedBytes) {
+    if (entry->second.connection->get_queued_byte_count() < kMaxQueuedBytesBeforeReport) {
       send_load(entry->first, report);
     }
   }

@@ -1,6 +1,7 @@
 // The server's side of proto/client.proto: checks hospitals' messages, bounds their queues, and reports the load.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -21,6 +22,7 @@ class ClientService {
  public:
   static constexpr size_t kMaxInputBytes = model::kMaxInputShareBytes;
   static constexpr size_t kMaxConnectionsPerHospital = 64;
+  // Without the output shares, which are reserved at their attempts' arrival.
   static constexpr size_t kMaxUnreadBytesPerHospital = size_t{4} << 20;
 
   struct Callbacks {
@@ -47,9 +49,22 @@ class ClientService {
 
  private:
   class Responder;
+  struct OpenAttempt {
+    bool is_cancelled = false;
+    bool has_upload_progress = false;
+  };
+  struct QueuedOutput {
+    uint64_t end_offset = 0;  // See Connection::get_sent_byte_count().
+    size_t byte_count = 0;
+    std::shared_ptr<void> reservation;
+  };
   struct Client {
     std::unique_ptr<transport::Connection> connection;
-    std::map<AttemptId, bool> open_attempts;  // True if cancelled.
+    std::map<AttemptId, OpenAttempt> open_attempts;
+    std::deque<QueuedOutput> queued_outputs;
+    // No later than one poll before the start of the incomplete input share, and of the first queued output share.
+    TimePoint upload_start_time;
+    TimePoint download_start_time;
     std::optional<wire::ClientDescription> description;
     bool has_pending_versions = false;  // Only a gateway reports them.
     // Of the last usage flush, until it is answered: its id, and the result of UsageRecorder::request_write().
@@ -68,9 +83,12 @@ class ClientService {
   void send_servable_versions(const Client& client) const;
   void answer_query(const Client& client, const wire::ModelQuery& query) const;
   Status check_attempt(const model_store::StoredModel& model, bool is_seed, size_t payload_bytes) const;
-  Status check_queue_quota(const Hospital& hospital, size_t charged_bytes) const;
+  Status reserve_attempt(Responder& responder, const model_store::StoredModel& model, const transport::Message& share);
   void close_client(uint64_t client_id, const Error& error);
+  // Releases the output shares that the kernel has taken, and returns the queued bytes of all other responses.
+  size_t count_unreserved_bytes(Client& client) const;
   void close_slow_readers();
+  void close_slow_transfers();
   void answer_usage_flushes();
   void send_load(uint64_t client_id, const wire::LoadReport& report);
   void broadcast_load();
@@ -79,11 +97,11 @@ class ClientService {
   UsageRecorder& usage_;
   SupplyMonitor supply_monitor_;
   Callbacks callbacks_;
-  std::shared_ptr<ReceiveBudget> receive_budget_;
+  std::shared_ptr<ReceiveBudget> receive_budget_;  // From a share's first byte to its attempt's acceptance.
+  std::shared_ptr<ReceiveBudget> output_budget_;   // From an attempt's arrival until the kernel has its output share.
   std::map<uint64_t, Client> clients_;
   std::map<std::string, Hospital> hospitals_;  // By organisation.
   uint64_t next_client_id_ = 0;
-  size_t queued_bytes_ = 0;
   wire::LoadReport sent_report_;
   TimePoint report_time_;
   size_t broadcast_count_ = 0;

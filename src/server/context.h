@@ -27,7 +27,7 @@ inline protocol::Mode get_mode(const config::ClusterConfig& cluster) {
   return cluster.dealers.empty() ? protocol::Mode::kPair : protocol::Mode::kDealer;
 }
 
-// The memory limit has this many parts: two for queued input shares, one for those being received, and the session's.
+// The memory limit has this many parts: three for input shares, and the session's.
 inline constexpr size_t kMemoryPartCount = 32;
 
 // The least memory_limit_bytes with `session_bytes` for the session, and one input share in each of the other parts.
@@ -62,14 +62,12 @@ struct ServerContext {
   protocol::WeightUse get_weight_use() const {
     return config.scans_per_weight_mask == 1 ? protocol::WeightUse::kOnce : protocol::WeightUse::kRepeated;
   }
-  // The part of the memory limit for the input shares of queued attempts.
-  size_t get_queue_memory_bytes() const { return config.node.memory_limit_bytes / kMemoryPartCount * 2; }
-  // The part for the input shares that are being received.
+  // The largest input share that the memory limit allows.
   size_t get_receive_memory_bytes() const { return config.node.memory_limit_bytes / kMemoryPartCount; }
+  // The part of the memory limit for the input shares that are being received or queued.
+  size_t get_input_memory_bytes() const { return 3 * get_receive_memory_bytes(); }
   // The rest, for models, weight masks, bundles and scans.
-  size_t get_session_memory_bytes() const {
-    return config.node.memory_limit_bytes - get_queue_memory_bytes() - get_receive_memory_bytes();
-  }
+  size_t get_session_memory_bytes() const { return config.node.memory_limit_bytes - get_input_memory_bytes(); }
 };
 
 }  // namespace twinfer::server

@@ -68,6 +68,8 @@ struct MessageLimits {
   // Optional. Called on any thread before a payload is allocated; the message holds the result. If that is null, the
   // message is delivered as soon as its header is complete, and its payload is discarded.
   std::function<std::shared_ptr<void>(size_t payload_bytes)> reserve_payload;
+  // ReceiveProgress advances with each TLS record instead of every 512 KiB, which costs more wake-ups.
+  bool needs_exact_progress = false;
 
   // Sets the reservation of `message`, or marks its payload as discarded. Returns the bytes to store.
   size_t admit_payload(Message& message, size_t payload_bytes) const {
@@ -94,6 +96,11 @@ struct ConnectionCallbacks {
   Callback<void(Error)> on_closed;
   // Optional. get_queued_byte_count() has decreased because at least one message has left the queue.
   Callback<void()> on_sent;
+};
+
+struct ReceiveProgress {
+  uint64_t payload_byte_count = 0;  // Of all messages, with the received part of an incomplete one.
+  bool is_inside_payload = false;
 };
 
 struct PathCounters {
@@ -150,6 +157,11 @@ class Connection {
   // Header and payload bytes of the messages that the kernel has not yet taken whole. The kernel holds about 1 MiB of
   // unsent bytes.
   virtual size_t get_queued_byte_count() const = 0;
+  // Header and payload bytes of all messages that were ever queued.
+  virtual uint64_t get_sent_byte_count() const { return 0; }
+  // Those that the peer's kernel has acknowledged, also of an incomplete message. Never decreases. Costs a system call.
+  virtual uint64_t read_delivered_byte_count() { return 0; }
+  virtual ReceiveProgress get_receive_progress() const { return {}; }
   // Prepares the connection for a StripedSender.
   virtual void configure_path() {}
   // Needs configure_path(). Costs a system call.

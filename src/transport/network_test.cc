@@ -150,6 +150,22 @@ TYPED_TEST(NetworkTest, APausedReceiverStopsTheSender) {
       this->environment.run_until([&] { return this->messages.size() == kMessageCount && notified_byte_count == 0; }));
 }
 
+TYPED_TEST(NetworkTest, CountsDeliveredAndReceivedBytes) {
+  constexpr size_t kByteCount = (3 << 20) + 111;
+  this->record_events(*this->server);
+  this->client->send_serialized("first", create_pattern(3 << 20));
+  this->client->send_serialized("second", create_pattern(100));
+  EXPECT_EQ(this->client->get_sent_byte_count(), kByteCount);
+  ASSERT_TRUE(this->environment.run_until([&] { return this->messages.size() == 2; }));
+  // An acknowledgement causes no event.
+  for (int index = 0; index < 6000 && this->client->read_delivered_byte_count() < kByteCount; ++index) {
+    this->environment.run_until([] { return false; }, 10ms);
+  }
+  EXPECT_EQ(this->client->read_delivered_byte_count(), kByteCount);
+  EXPECT_EQ(this->server->get_receive_progress().payload_byte_count, (3 << 20) + 100);
+  EXPECT_FALSE(this->server->get_receive_progress().is_inside_payload);
+}
+
 TYPED_TEST(NetworkTest, ACallbackMayDestroyItsConnection) {
   size_t message_count = 0;
   this->server->start_receiving({}, {[&](Message) {

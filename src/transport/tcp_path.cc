@@ -1,7 +1,9 @@
 #include "transport/tcp_path.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace twinfer::transport {
@@ -24,26 +26,39 @@ uint32_t get_next_window(const tcp_info& info) {
 
 }  // namespace
 
-void TcpPath::configure_socket(int descriptor) {
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+void TcpPath::attach_socket(int descriptor) {
   const std::lock_guard lock(mutex_);
   descriptor_ = descriptor;
+}
+
+void TcpPath::configure_socket() {
+  const std::lock_guard lock(mutex_);
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  is_configured_ = descriptor_ >= 0;
 }
 
 void TcpPath::release_socket() {
   const std::lock_guard lock(mutex_);
   descriptor_ = -1;
+  is_configured_ = false;
 }
 
 bool TcpPath::is_configured() const {
   const std::lock_guard lock(mutex_);
-  return descriptor_ >= 0;
+  return is_configured_;
+}
+
+std::optional<size_t> TcpPath::read_unacknowledged_byte_count() const {
+  const std::lock_guard lock(mutex_);
+  int byte_count = 0;
+  return ioctl(descriptor_, SIOCOUTQ, &byte_count) == 0 ? std::optional<size_t>(byte_count) : std::nullopt;
 }
 
 PathState TcpPath::read_state() const {
   tcp_info info{};
   socklen_t size = sizeof(info);
-  if (const std::lock_guard lock(mutex_); getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+  if (const std::lock_guard lock(mutex_);
+      !is_configured_ || getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
     return {.free_segment_count = 0};
   }
   if (size < offsetof(tcp_info, tcpi_snd_wnd) + sizeof(info.tcpi_snd_wnd) || info.tcpi_snd_mss == 0) {

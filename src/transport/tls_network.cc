@@ -50,6 +50,7 @@ class TlsConnection final : public Connection {
   void set_receiving_paused(bool is_paused) override { mailbox_->set_paused(is_paused); }
   void send_serialized(std::string header, Payload payload) override {
     TWINFER_CHECK(header.size() <= UINT32_MAX && payload.get_bytes().size() <= UINT32_MAX);
+    sent_byte_count_ += header.size() + payload.get_bytes().size();
     mailbox_->add_queued_bytes(header.size() + payload.get_bytes().size());
     post_to_stream(stream_, [header = std::move(header), payload = std::move(payload)](TlsStream& stream) mutable {
       stream.queue_message(std::move(header), std::move(payload));
@@ -58,6 +59,16 @@ class TlsConnection final : public Connection {
   void configure_path() override { post_to_stream(stream_, std::mem_fn(&TlsStream::configure_path)); }
   PathState read_path_state() const override { return path_->read_state(); }
   size_t get_queued_byte_count() const override { return mailbox_->get_queued_byte_count(); }
+  uint64_t get_sent_byte_count() const override { return sent_byte_count_; }
+  uint64_t read_delivered_byte_count() override {
+    // In this order, a concurrent write can only lower the difference.
+    const int64_t written_byte_count = mailbox_->get_written_byte_count();
+    if (const std::optional<size_t> byte_count = path_->read_unacknowledged_byte_count()) {
+      delivered_byte_count_ = std::max(delivered_byte_count_, written_byte_count - static_cast<int64_t>(*byte_count));
+    }
+    return delivered_byte_count_;
+  }
+  ReceiveProgress get_receive_progress() const override { return mailbox_->get_receive_progress(); }
 
  private:
   std::weak_ptr<TlsStream> stream_;
@@ -66,6 +77,8 @@ class TlsConnection final : public Connection {
   int protocol_version_;
   std::shared_ptr<Mailbox> mailbox_;
   std::shared_ptr<TcpPath> path_;
+  uint64_t sent_byte_count_ = 0;
+  int64_t delivered_byte_count_ = 0;
 };
 
 // Counts open sockets by a key. Thread-safe.

@@ -125,6 +125,7 @@ void TlsStream::accept_socket(tcp::socket socket, AdmissionCheck admit_peer) {
 void TlsStream::start_tls() {
   socket_.non_blocking(true);
   set_socket_options(socket_.native_handle());
+  path_->attach_socket(socket_.native_handle());
   context_ = holder_->get_context();
   session_ = context_->create_session(socket_.native_handle(), handshake_);
   continue_handshake();
@@ -239,8 +240,10 @@ void TlsStream::read_messages() {
       const int is_enabled = 1;
       setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
     }
+    mailbox_->set_inside_payload(false);
     mailbox_->post_event(std::exchange(incoming_, {}));
   }
+  mailbox_->set_inside_payload(next_part_ == Part::kPayload || next_part_ == Part::kDiscardedPayload);
 }
 
 bool TlsStream::skip_payload() {
@@ -304,7 +307,7 @@ bool TlsStream::read_part(void* part, size_t size) {
     if (SSL_read_ex(session_.get(), static_cast<uint8_t*>(part) + part_offset_, size - part_offset_, &byte_count) !=
         1) {
       if (const int ssl_error = SSL_get_error(session_.get(), 0); ssl_error == SSL_ERROR_WANT_READ) {
-        set_read_threshold(size - part_offset_);
+        set_read_threshold(limits_.needs_exact_progress ? 0 : size - part_offset_);
         wait_for_socket(tcp::socket::wait_read, &TlsStream::read_messages);
       } else {
         close_socket(context_->take_tls_error(ssl_error));
@@ -313,6 +316,9 @@ bool TlsStream::read_part(void* part, size_t size) {
     }
     part_offset_ += byte_count;
     has_read_since_stall_check_ = true;
+    if (next_part_ == Part::kPayload || next_part_ == Part::kDiscardedPayload) {
+      mailbox_->add_received_payload_bytes(byte_count);
+    }
     read_budget_bytes_ -= std::min(read_budget_bytes_, byte_count);
   }
   part_offset_ = 0;
@@ -369,6 +375,7 @@ void TlsStream::encrypt_messages() {
         offset < header.size() ? header.subspan(offset) : payload.get_bytes().subspan(offset - header.size());
     const Bytes plaintext = rest.first(std::min<size_t>(rest.size(), SSL3_RT_MAX_PLAIN_LENGTH));
     encrypt_record(plaintext);
+    encrypted_byte_count_ += static_cast<int64_t>(plaintext.size() - (offset == 0 ? kPrefixBytes : 0));
     offset += plaintext.size();
     if (offset == header.size() + payload.get_bytes().size()) {
       ++unflushed_message_count_;
@@ -403,6 +410,7 @@ bool TlsStream::flush_output() {
     const ssize_t byte_count = write(socket_.native_handle(), records, record_bytes);
     if (byte_count >= 0) {
       BIO_nread(output_.get(), &records, static_cast<int>(byte_count));
+      mailbox_->set_written_byte_count(encrypted_byte_count_ - static_cast<int64_t>(BIO_ctrl_pending(output_.get())));
     } else if (errno == EAGAIN || errno == EINTR) {
       wait_for_socket(tcp::socket::wait_write, &TlsStream::write_messages);
       return false;

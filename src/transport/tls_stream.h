@@ -60,7 +60,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void set_mailbox(std::shared_ptr<Mailbox> mailbox) { mailbox_ = std::move(mailbox); }
   void start_reading(MessageLimits limits);
   void read_messages();
-  void configure_path() { path_->configure_socket(socket_.native_handle()); }
+  void configure_path() { path_->configure_socket(); }
   void queue_message(std::string header, Payload payload);
   // Sends the queue, then waits for the peer's close, within Connection::kLingerTimeout.
   void close_gracefully();
@@ -148,6 +148,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   std::deque<OutgoingMessage> outgoing_;
   std::unique_ptr<BIO, void (*)(BIO*)> output_{nullptr, nullptr};  // The records that the kernel has not taken.
   size_t bytes_since_key_update_ = 0;
+  int64_t encrypted_byte_count_ = 0;  // Of all headers and payloads.
   // The messages that have left `outgoing_` since the last complete flush, and their header and payload bytes.
   size_t unflushed_message_count_ = 0;
   size_t unflushed_byte_count_ = 0;

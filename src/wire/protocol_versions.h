@@ -1,6 +1,7 @@
 // The versions of what nodes and clients exchange. See docs/reference/formats.md#protocols.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 namespace twinfer::wire {
@@ -32,6 +33,12 @@ struct ProtocolVersions {
 // The first versions with ClientRequest.usage_flush_id, and with the messages that copy usage counters.
 inline constexpr int kFirstClientVersionWithUsageFlush = 11;
 inline constexpr int kFirstPeerVersionWithUsageCopies = 4;
+
+// The first versions with ClientRequest.uploading_attempt_id and PeerMessage.uploading_attempt_id.
+inline constexpr int kFirstClientVersionWithUploadProgress = 11;
+inline constexpr int kFirstPeerVersionWithUploadProgress = 4;
+// The longest time for one input or output share, however steadily its bytes move: 16 MiB at 1.1 Mbit/s.
+inline constexpr std::chrono::seconds kMaxTransferDuration{120};
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.

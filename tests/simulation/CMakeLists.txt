@@ -1,5 +1,5 @@
 add_library(twinfer_simulation STATIC cluster.cc contention.cc faults.cc generation_checker.cc hospital.cc malformed_client.cc memory_account.cc process.cc
-            scenario.cc simulation.cc vendor.cc wire_checker.cc)
+            scenario.cc simulation.cc transfers.cc vendor.cc wire_checker.cc)
 target_include_directories(twinfer_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(twinfer_simulation PUBLIC twinfer_client twinfer_server_testing twinfer_model_testing
                       absl::flat_hash_set)
@@ -27,6 +27,9 @@ target_link_libraries(simulated_load_test PRIVATE twinfer_simulation GTest::gmoc
 
 add_executable(simulated_routing_test simulated_routing_test.cc)
 target_link_libraries(simulated_routing_test PRIVATE twinfer_simulation GTest::gmock_main)
+
+add_executable(simulated_transfer_test simulated_transfer_test.cc)
+target_link_libraries(simulated_transfer_test PRIVATE twinfer_simulation GTest::gmock_main)
 
 add_executable(simulated_placement_test simulated_placement_test.cc)
 target_link_libraries(simulated_placement_test PRIVATE twinfer_simulation GTest::gmock_main)
@@ -72,6 +75,7 @@ twinfer_add_sharded_test(fleet_model_test 4 fleet_model_test)
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACutNearTheCapacity)
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAfterACutOfHalfOfAShortDeadline)
 twinfer_add_sharded_test(simulated_placement_test 2 simulated_placement_test)
+twinfer_add_sharded_test(simulated_transfer_test 2 simulated_transfer_test)
 twinfer_add_sharded_test(simulated_routing_test 4 simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000 --max-oversized 18)
 # CTest starts these long tests first.

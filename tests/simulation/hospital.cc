@@ -76,6 +76,8 @@ void Hospital::submit_request(RequestRecord& record, const client::VersionResult
     record.pair_id = response.pair_id;
     record.retry_delay = response.retry_delay;
     record.attempt_count = response.attempt_count;
+    record.accepted_attempt_count = std::ranges::count_if(
+        response.attempts, [](const auto& attempt) { return attempt.acceptance_time.has_value(); });
     record.is_wrong = response.result.is_ok() && !client::matches_evaluation(*response.result, expected);
     record.is_out_of_range = response.result.is_ok() && response.result->is_out_of_range;
     if (response.version_id != record.version_id) {

@@ -12,6 +12,7 @@ struct RequestRecord {
   client::RequestStatus status = client::RequestStatus::kFailed;
   ModelVersionId version_id;
   uint32_t attempt_count = 0;
+  size_t accepted_attempt_count = 0;
   std::optional<client::PairId> pair_id;
   std::string error_message;
   std::optional<Duration> retry_delay;

@@ -84,6 +84,9 @@ class ObservedNetwork::ObservedConnection final : public transport::Connection {
     }
   }
   size_t get_queued_byte_count() const override { return connection_->get_queued_byte_count(); }
+  uint64_t get_sent_byte_count() const override { return connection_->get_sent_byte_count(); }
+  uint64_t read_delivered_byte_count() override { return connection_->read_delivered_byte_count(); }
+  transport::ReceiveProgress get_receive_progress() const override { return connection_->get_receive_progress(); }
   void configure_path() override { connection_->configure_path(); }
 
  private:

@@ -124,6 +124,11 @@ Scenario generate_scenario(uint64_t seed) {
   }
   if (generator.draw_event(5)) {
     scenario.contention = generate_contention(generator, scenario);
+  } else if (scenario.server.node.memory_limit_bytes >= 256 << 20 && generator.draw_event(6)) {
+    scenario.transfers = {.input_size = generator.draw_element<uint32_t>({64, 512, 704}),
+                          .mask_size = generator.draw_element<uint32_t>({64, 512, 1088}),
+                          .scan_count = generator.draw_element<size_t>({1, 3}),
+                          .bandwidth_mbit_s = generator.draw_element<double>({2, 5, 20})};
   }
   return scenario;
 }
@@ -155,6 +160,10 @@ std::string describe_scenario(const Scenario& scenario) {
         contention->session_timeouts[0] / 1s, contention->session_timeouts[1] / 1s,
         contention->active_model_kinds.size(), contention->inactive_version_count,
         contention->flood_priority ? "a flood" : "no flood");
+  }
+  if (const auto& transfers = scenario.transfers) {
+    text += fmt::format("\n  then: {} scans of input size {} and mask size {} over {} Mbit/s", transfers->scan_count,
+                        transfers->input_size, transfers->mask_size, transfers->bandwidth_mbit_s);
   }
   return text;
 }

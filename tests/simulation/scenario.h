@@ -73,6 +73,14 @@ struct Contention {
   std::optional<admission::Priority> flood_priority;  // Of the scenario's model.
 };
 
+// A phase after the recovery, in which one hospital sends scans of a model with large shares over a slow link.
+struct Transfers {
+  uint32_t input_size = 64;  // Of a square of 4-byte elements. Both sizes are multiples of 64.
+  uint32_t mask_size = 64;
+  size_t scan_count = 1;
+  double bandwidth_mbit_s = 5;  // Of each direction, for all pairs together.
+};
+
 struct Scenario {
   uint64_t seed = 0;
   size_t pair_count = 1;
@@ -101,6 +109,7 @@ struct Scenario {
   std::optional<uint64_t> second_model_seed;  // Replaces the seed that the vendor draws.
   std::vector<Fault> faults;
   std::optional<Contention> contention;
+  std::optional<Transfers> transfers;
 };
 
 // Odd seeds have no dealers.

@@ -178,6 +178,9 @@ Outcome Simulation::finish_run() {
   if (scenario_.contention && vendor_.has_version()) {
     check_contention(*scenario_.contention);
   }
+  if (scenario_.transfers && vendor_.has_version()) {
+    check_transfers(*scenario_.transfers);
+  }
   outcome.peak_memory_bytes = check_peak_memory();
   for (const Hospital& hospital : hospitals_) {
     outcome.request_count += hospital.get_history().size();

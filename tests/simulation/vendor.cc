@@ -109,6 +109,11 @@ void Vendor::publish_other_model(const std::string& name, ModelKind kind, bool m
                                  Callback<void(bool)> on_done) {
   model::CompiledModel compiled = build_model(kind, environment_.generator.draw_seed());
   compiled.manifest.name = name;
+  publish_other_model(compiled, must_activate, std::move(on_done));
+}
+
+void Vendor::publish_other_model(const model::CompiledModel& compiled, bool must_activate,
+                                 Callback<void(bool)> on_done) {
   const Version& version = add_version(other_versions_, compiled);
   publish_once(version, [this, &version, must_activate, on_done = std::move(on_done)](bool is_stored) mutable {
     if (is_stored && must_activate) {

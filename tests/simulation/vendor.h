@@ -29,6 +29,8 @@ class Vendor {
   void publish_oversized_version(Callback<void(bool is_stored)> on_done);
   void publish_other_model(const std::string& name, ModelKind kind, bool must_activate,
                            Callback<void(bool is_stored)> on_done);
+  void publish_other_model(const model::CompiledModel& compiled, bool must_activate,
+                           Callback<void(bool is_stored)> on_done);
   bool has_oversized_version() const { return oversized_version_ != nullptr; }
   bool has_version() const { return !versions_.empty(); }
   bool is_idle() const { return !is_running_; }

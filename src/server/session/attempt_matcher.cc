@@ -7,7 +7,7 @@ namespace twinfer::server {
 AttemptMatcher::EntryIterator AttemptMatcher::find_or_create_entry(AttemptId attempt_id) {
   const auto [entry, is_new] = entries_.try_emplace(attempt_id);
   if (is_new) {
-    entry->second.creation_time = session_.server.loop.get_time();
+    entry->second.creation_time = entry->second.progress_time = session_.server.loop.get_time();
   }
   return entry;
 }
@@ -43,6 +43,18 @@ Status AttemptMatcher::handle_withdrawal(std::string_view id_bytes) {
   return {};
 }
 
+Status AttemptMatcher::handle_upload_progress(std::string_view id_bytes) {
+  TWINFER_ASSIGN_OR_RETURN(const AttemptId attempt_id, AttemptId::parse_bytes(id_bytes));
+  if (const auto entry = entries_.find(attempt_id); entry != entries_.end()) {
+    record_progress(entry->second);
+  }
+  return {};
+}
+
+void AttemptMatcher::record_progress(Entry& entry) const {
+  entry.progress_time = std::min(session_.server.loop.get_time(), entry.creation_time + wire::kMaxTransferDuration);
+}
+
 void AttemptMatcher::match_entry(EntryIterator entry) {
   const std::optional<wire::PeerAnnouncement>& announcement = entry->second.announcement;
   if (entry->second.attempt == nullptr || !announcement) {
@@ -61,11 +73,16 @@ void AttemptMatcher::match_entry(EntryIterator entry) {
 
 void AttemptMatcher::refuse_stale_attempts() {
   const TimePoint now = session_.server.loop.get_time();
+  for (auto& [attempt_id, entry] : entries_) {
+    if (entry.attempt != nullptr && entry.attempt->take_upload_progress()) {
+      record_progress(entry);
+    }
+  }
   refuse_entries([&](const Entry& entry) -> Status {
     if (entry.attempt != nullptr && entry.attempt->is_abandoned()) {
       return make_error(ErrorCode::kUnavailable, "the attempt was cancelled");
     }
-    if (!entry.is_matched && now - entry.creation_time > kMatchTimeout) {
+    if (!entry.is_matched && now - entry.progress_time > kMatchTimeout) {
       return make_error(ErrorCode::kDeadlineExceeded, "the attempt's other share did not arrive within {} s",
                         to_seconds(kMatchTimeout));
     }

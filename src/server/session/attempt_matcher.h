@@ -13,6 +13,7 @@ namespace twinfer::server {
 
 class AttemptMatcher {
  public:
+  // Without progress of the missing share's upload.
   static constexpr Duration kMatchTimeout = std::chrono::seconds(5);
 
   explicit AttemptMatcher(const SessionContext& session) : session_(session) {}
@@ -20,6 +21,7 @@ class AttemptMatcher {
   void add_attempt(std::unique_ptr<Attempt> attempt);
   Status handle_announcement(const wire::PeerAnnouncement& announcement);
   Status handle_withdrawal(std::string_view id_bytes);
+  Status handle_upload_progress(std::string_view id_bytes);
 
   // In the order of matching.
   const std::vector<AttemptId>& get_matched_ids() const { return matched_ids_; }
@@ -39,6 +41,7 @@ class AttemptMatcher {
  private:
   struct Entry {
     TimePoint creation_time;
+    TimePoint progress_time;
     std::unique_ptr<Attempt> attempt;
     std::optional<wire::PeerAnnouncement> announcement;
     bool is_matched = false;
@@ -46,6 +49,7 @@ class AttemptMatcher {
   using EntryIterator = std::map<AttemptId, Entry>::iterator;
 
   EntryIterator find_or_create_entry(AttemptId attempt_id);
+  void record_progress(Entry& entry) const;
   void match_entry(EntryIterator entry);
   void refuse_entries(const std::function<Status(const Entry&)>& check_entry);
   void refuse_entry(EntryIterator entry, const Error& error, Duration retry_delay = kDefaultRetryDelay);

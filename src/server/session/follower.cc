@@ -79,6 +79,12 @@ Status Follower::update_state(const Status& readiness, bool /*can_refill_pool*/)
   }
   drop_revoked_halves();
   for (const auto& [attempt_id, attempt] : attempts_) {
+    if (attempt->take_upload_progress() &&
+        session_.link.get_protocol_version() >= wire::kFirstPeerVersionWithUploadProgress) {
+      wire::PeerMessage progress;
+      progress.set_uploading_attempt_id(attempt_id.to_bytes());
+      session_.link.send_control_message(progress);
+    }
     if ((readiness.is_ok() && !attempt->is_abandoned()) || !attempt->mark_withdrawn()) {
       continue;
     }

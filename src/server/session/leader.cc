@@ -52,6 +52,8 @@ Status Leader::handle_message(const wire::PeerMessage& message) {
       return session_.record_log.handle_acceptance(message.accepted_sequence_number());
     case wire::PeerMessage::kAnnouncement:
       return matcher_.handle_announcement(message.announcement());
+    case wire::PeerMessage::kUploadingAttemptId:
+      return matcher_.handle_upload_progress(message.uploading_attempt_id());
     case wire::PeerMessage::kWithdrawnAttemptId:
       return matcher_.handle_withdrawal(message.withdrawn_attempt_id());
     default:

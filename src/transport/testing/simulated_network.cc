@@ -14,6 +14,8 @@ using HostPair = std::pair<std::string, std::string>;
 
 // A sender stops while this many bytes are in transit or unread, like a TCP window.
 constexpr size_t kWindowBytes = 8 << 20;
+// The connections of an access link take turns after this many bytes.
+constexpr size_t kSegmentBytes = 16 << 10;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 constexpr Duration kRetransmissionInterval = std::chrono::milliseconds(200);
 
@@ -37,7 +39,17 @@ struct Link {
   uint64_t sent_byte_count = 0;
 };
 
+// One direction.
+struct AccessLink {
+  double bandwidth_mbit_s = 0;
+  TimePoint idle_time;
+};
+
 class Socket;
+
+Duration get_transmission_duration(size_t byte_count, double bandwidth_mbit_s) {
+  return from_seconds(bandwidth_mbit_s > 0 ? 8.0 * byte_count / (bandwidth_mbit_s * 1e6) : 0);
+}
 
 size_t get_byte_count(const Message& message) { return message.header.size() + message.payload.size(); }
 Error make_close_error() { return make_error(ErrorCode::kUnavailable, "the peer closed the connection"); }
@@ -53,6 +65,8 @@ struct SimulatedInternet::State {
   std::map<Address, std::shared_ptr<Acceptor>> acceptors;
   std::vector<std::weak_ptr<Socket>> sockets;
   MessageObserver observer;
+  std::map<std::string, AccessLink> uplinks;
+  std::map<std::string, AccessLink> downlinks;
 
   LinkConditions get_conditions(const HostPair& hosts) { return links[hosts].conditions.value_or(default_conditions); }
   bool is_blocked(const std::string& source, const std::string& destination) {
@@ -83,9 +97,22 @@ class Socket : public std::enable_shared_from_this<Socket> {
   size_t get_transmitted_byte_count() const {
     const Duration elapsed = state_->loop.get_time() - transmission_begin_time_;
     if (!is_transmitting_ || send_queue_.empty() || elapsed <= Duration::zero()) {
-      return 0;
+      return segment_offset_;
     }
-    return get_byte_count(send_queue_.front()) * elapsed.count() / (transmission_duration_.count() + 1);
+    return segment_offset_ + segment_bytes_ * elapsed.count() / (transmission_duration_.count() + 1);
+  }
+  uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  uint64_t read_delivered_byte_count() {
+    const auto peer = peer_.lock();
+    if (peer && !state_->is_blocked(peer_node_->host, node_->host)) {
+      peer->count_incomplete_message();
+      delivered_byte_count_ = std::max(peer->arrived_.total, peer->received_counts_.total);
+    }
+    return delivered_byte_count_;
+  }
+  ReceiveProgress get_receive_progress() {
+    count_incomplete_message();
+    return {std::max(arrived_.payload, received_counts_.payload), received_counts_.payload > arrived_.payload};
   }
 
   void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) {
@@ -100,6 +127,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void queue_message(Message message) {
     if (!is_terminated_) {
       queued_byte_count_ += get_byte_count(message);
+      sent_byte_count_ += get_byte_count(message);
       send_queue_.push_back(std::move(message));
       transmit_next_message();
     }
@@ -123,6 +151,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void receive_due_events() {
     while (!in_transit_.empty() && in_transit_.front().first <= state_->loop.get_time() &&
            !state_->is_blocked(peer_node_->host, node_->host)) {
+      if (const auto* message = std::get_if<Message>(&in_transit_.front().second)) {
+        arrived_.add_message(*message, get_byte_count(*message));
+      }
       received_.push_back(std::move(in_transit_.front().second));
       in_transit_.pop_front();
     }
@@ -131,7 +162,32 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
  private:
   using Event = std::variant<Message, Error>;
+  struct ByteCounts {
+    uint64_t total = 0;
+    uint64_t payload = 0;
 
+    // Its first `byte_count` bytes.
+    void add_message(const Message& message, size_t byte_count) {
+      total += byte_count;
+      payload += byte_count - std::min(byte_count, message.header.size());
+    }
+  };
+
+  // The part of a message that has left the peer counts without the link's delay.
+  void count_incomplete_message() {
+    const auto peer = peer_.lock();
+    if (peer && !peer->send_queue_.empty() && peer->get_transmitted_byte_count() > 0 &&
+        !state_->is_blocked(peer_node_->host, node_->host)) {
+      received_counts_ = peer->transmitted_;
+      received_counts_.add_message(peer->send_queue_.front(), peer->get_transmitted_byte_count());
+    }
+  }
+  // As in TLS, a slow message holds its reservation from its first bytes on.
+  void reserve_payload(Message& message) const {
+    if (callbacks_ && message.payload_reservation == nullptr && message.discarded_payload_bytes == 0) {
+      limits_.admit_payload(message, message.payload.size());
+    }
+  }
   void stop_receiving() {
     callbacks_.reset();
     received_.clear();
@@ -139,7 +195,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void terminate_sending() {
     if (!std::exchange(is_terminated_, true)) {
       send_queue_.clear();
-      queued_byte_count_ = 0;
+      queued_byte_count_ = segment_offset_ = 0;
       propagate_event(make_close_error());
     }
   }
@@ -151,14 +207,26 @@ class Socket : public std::enable_shared_from_this<Socket> {
       return;
     }
     const HostPair hosts{node_->host, peer_node_->host};
-    const double rate_bits_per_s = state_->get_conditions(hosts).bandwidth_mbit_s * 1e6;
     const TimePoint now = state_->loop.get_time();
     Link& link = state_->links[hosts];
-    const size_t byte_count = get_byte_count(send_queue_.front());
+    const auto uplink = state_->uplinks.find(hosts.first);
+    const auto downlink = state_->downlinks.find(hosts.second);
+    AccessLink* access_link = uplink != state_->uplinks.end()       ? &uplink->second
+                              : downlink != state_->downlinks.end() ? &downlink->second
+                                                                    : nullptr;
+    segment_bytes_ = std::min(get_byte_count(send_queue_.front()) - segment_offset_,
+                              access_link == nullptr ? SIZE_MAX : kSegmentBytes);
     transmission_begin_time_ = std::max(link.idle_time, now);
-    transmission_duration_ = from_seconds(rate_bits_per_s > 0 ? 8.0 * byte_count / rate_bits_per_s : 0);
+    transmission_duration_ = get_transmission_duration(segment_bytes_, state_->get_conditions(hosts).bandwidth_mbit_s);
+    if (access_link != nullptr) {
+      const Duration duration = get_transmission_duration(segment_bytes_, access_link->bandwidth_mbit_s);
+      const TimePoint begin_time = std::max(access_link->idle_time, now);
+      access_link->idle_time = begin_time + duration;
+      transmission_begin_time_ = std::max(transmission_begin_time_, begin_time);
+      transmission_duration_ = std::max(transmission_duration_, duration);
+    }
     link.idle_time = transmission_begin_time_ + transmission_duration_;
-    link.sent_byte_count += byte_count;
+    link.sent_byte_count += segment_bytes_;
     is_transmitting_ = true;
     state_->loop.post_after(link.idle_time - now, [self = shared_from_this()] { self->finish_transmission(); });
   }
@@ -167,6 +235,15 @@ class Socket : public std::enable_shared_from_this<Socket> {
     if (is_terminated_) {
       return;
     }
+    segment_offset_ += segment_bytes_;
+    if (segment_offset_ < get_byte_count(send_queue_.front())) {
+      if (const auto peer = peer_.lock()) {
+        peer->reserve_payload(send_queue_.front());
+      }
+      transmit_next_message();
+      return;
+    }
+    transmitted_.add_message(send_queue_.front(), std::exchange(segment_offset_, 0));
     queued_byte_count_ -= get_byte_count(send_queue_.front());
     unread_byte_count_ += get_byte_count(send_queue_.front());
     propagate_event(std::move(send_queue_.front()));
@@ -216,7 +293,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
         callbacks->on_closed(status.get_error());
         return;
       }
-      if (limits_.admit_payload(*message, message->payload.size()) == 0) {
+      reserve_payload(*message);
+      if (message->discarded_payload_bytes > 0) {
         message->payload = {};
       }
       callbacks->on_message(std::move(*message));
@@ -234,6 +312,11 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::deque<Message> send_queue_;
   size_t queued_byte_count_ = 0;
   size_t unread_byte_count_ = 0;
+  uint64_t sent_byte_count_ = 0;
+  uint64_t delivered_byte_count_ = 0;
+  ByteCounts transmitted_;     // Of complete messages.
+  size_t segment_offset_ = 0;  // In the first queued message.
+  size_t segment_bytes_ = 0;
   TimePoint transmission_begin_time_;
   Duration transmission_duration_{};
   bool is_transmitting_ = false;
@@ -242,6 +325,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   std::deque<std::pair<TimePoint, Event>> in_transit_;
   std::deque<Event> received_;
+  ByteCounts arrived_;          // Of complete messages.
+  ByteCounts received_counts_;  // At the last count_incomplete_message().
   MessageLimits limits_;
   std::shared_ptr<ConnectionCallbacks> callbacks_;
   bool is_paused_ = false;
@@ -267,6 +352,9 @@ class SimulatedConnection final : public Connection {
   size_t get_queued_byte_count() const override {
     return socket_->get_queued_byte_count() - (is_paced_ ? socket_->get_transmitted_byte_count() : 0);
   }
+  uint64_t get_sent_byte_count() const override { return socket_->get_sent_byte_count(); }
+  uint64_t read_delivered_byte_count() override { return socket_->read_delivered_byte_count(); }
+  ReceiveProgress get_receive_progress() const override { return socket_->get_receive_progress(); }
   void configure_path() override { is_paced_ = true; }
 
  private:
@@ -424,6 +512,11 @@ void SimulatedInternet::set_link_conditions(const std::string& host, const std::
                                             const LinkConditions& conditions) {
   state_->links[{host, other_host}].conditions = conditions;
   state_->links[{other_host, host}].conditions = conditions;
+}
+
+void SimulatedInternet::set_access_link(const std::string& host, double uplink_mbit_s, double downlink_mbit_s) {
+  state_->uplinks[host].bandwidth_mbit_s = uplink_mbit_s;
+  state_->downlinks[host].bandwidth_mbit_s = downlink_mbit_s;
 }
 
 void SimulatedInternet::set_partitioned(const std::string& source_host, const std::string& destination_host,

@@ -35,6 +35,8 @@ class SimulatedInternet {
   void set_default_conditions(const LinkConditions& conditions);
   // Both directions.
   void set_link_conditions(const std::string& host, const std::string& other_host, const LinkConditions& conditions);
+  // All connections of `host` share these rates in equal parts, as behind one router.
+  void set_access_link(const std::string& host, double uplink_mbit_s, double downlink_mbit_s);
   // One direction. As in TCP, held messages and closes arrive in order after the partition; handshakes time out.
   void set_partitioned(const std::string& source_host, const std::string& destination_host, bool is_partitioned);
   // Both directions between `host` and all other hosts.
