@@ -24,9 +24,11 @@ inline constexpr uint32_t kUnlimitedOfferCount = UINT32_MAX;
 // One pair, as it concerns the next scans of one model version from one hospital.
 struct PairLoad {
   Duration target = kDefaultLatencyTarget;
-  Duration idle_latency{};          // Half of the target until a scan has finished.
-  bool is_profile_current = false;  // A scan has finished within kProfileLifetime, or its backoff.
-  Duration penalty{};
+  Duration idle_latency{};  // Half of the target until a scan has finished.
+  bool is_profile_current =
+      false;                // A scan has finished within kProfileLifetime, and the pair has not recovered since.
+  Duration penalty{};       // By how much a scan would now exceed the idle latency without any backlog.
+  double delay_ratio = 0;   // See DelayEstimator. `penalty` includes what the idle latency does not.
   Duration backlog{};       // The time that the pair needs for the bytes that would go before a new scan's.
   Duration scan_time{};     // What one more scan adds to the backlog.
   double pool_deficit = 0;  // The fraction of the pool's bundles and triples that is missing.

@@ -35,13 +35,18 @@ Duration LoadTracker::get_transfer_time(double byte_count, const ScanCost& cost)
 }
 
 PairLoad LoadTracker::get_load(const ScanCost& cost, TimePoint now) const {
-  PairLoad load{.idle_latency = std::max(get_planned_target(cost) / 2, cost.planned_latency)};
-  if (const auto profile = profiles_.find(cost.version_id); profile != profiles_.end()) {
-    load.idle_latency = profile->second.times.back();
-    load.is_profile_current = now - profile->second.finish_time < lifetime_factor_ * kProfileLifetime;
-  }
+  const auto profile = profiles_.find(cost.version_id);
+  const bool has_profile = profile != profiles_.end();
+  PairLoad load{.idle_latency = has_profile ? profile->second.times.back() : get_planned_idle_latency(cost)};
+  load.delay_ratio = delay_estimator_.get_delay_ratio(now);
+  // The idle latency already includes the delay under which it was measured, and is outdated once that has ended.
+  const Duration included_delay = has_profile ? profile->second.delay : Duration::zero();
+  const Duration added_delay =
+      from_seconds(load.delay_ratio * to_seconds(load.idle_latency - included_delay)) - included_delay;
+  load.is_profile_current =
+      has_profile && now - profile->second.finish_time < kProfileLifetime && added_delay > -kLagLimit;
   load.target = get_target(cost, load.idle_latency);
-  load.penalty = get_penalty(now);
+  load.penalty = std::max(added_delay, Duration::zero()) + get_lag_penalty(now);
   const TimePoint order_time = get_order_time(cost, now);
   double backlog_bytes = 0;
   for (const auto& [key, scan] : scans_) {
@@ -67,12 +72,22 @@ bool LoadTracker::is_yielding(const ScanCost& cost) const {
   });
 }
 
-Duration LoadTracker::get_penalty(TimePoint now) const {
-  if (now - penalty_.time >= lifetime_factor_ * kProfileLifetime) {
+Duration LoadTracker::get_remaining_time(ScanKey key, TimePoint now) const {
+  const Scan& scan = scans_.at(key);
+  const std::array planned_times{Duration::zero(), get_planned_idle_latency(scan.cost)};
+  const auto profile = profiles_.find(scan.cost.version_id);
+  const auto times = profile == profiles_.end() ? std::span<const Duration>(planned_times) : profile->second.times;
+  const Duration position = interpolate_time(times, scan.progress.frame_fraction);
+  const Duration lost_time = std::max(now - scan.start_time - position, Duration::zero());
+  return times.back() - position + std::max(scan.initial_backlog - lost_time, Duration::zero());
+}
+
+Duration LoadTracker::get_lag_penalty(TimePoint now) const {
+  if (now - penalty_.time >= kProfileLifetime) {
     return Duration::zero();
   }
   return from_seconds(to_seconds(penalty_.lag) *
-                      std::exp(-to_seconds(now - penalty_.time) / to_seconds(lifetime_factor_ * kPenaltyDecayTime)));
+                      std::exp(-to_seconds(now - penalty_.time) / to_seconds(kPenaltyDecayTime)));
 }
 
 void LoadTracker::start_scan(ScanKey key, const ScanCost& cost, TimePoint now) {
@@ -87,7 +102,8 @@ void LoadTracker::start_scan(ScanKey key, const ScanCost& cost, TimePoint now) {
   const Scan scan{.cost = cost,
                   .start_time = now,
                   .order_time = get_order_time(cost, now),
-                  .initial_backlog = get_load(cost, now).backlog};
+                  .initial_backlog = get_load(cost, now).backlog,
+                  .initial_total_delay = delay_estimator_.get_total_delay(now)};
   scans_.emplace(key, scan);
 }
 
@@ -112,10 +128,10 @@ Duration LoadTracker::advance_scan(Scan& scan, const ScanProgress& progress, Tim
     return Duration::zero();
   }
   const Profile& idle_times = profile->second.times;
-  const Duration lag = update_lag(scan, idle_times, now);
+  const Duration lag = update_lag(scan, idle_times, now) - get_delay(scan, now);
   // A scan that yields to a faster model's lags on a healthy pair too.
   if (lag > kLagLimit && !is_yielding(scan.cost)) {
-    penalty_ = {std::max(get_penalty(now), lag), now};
+    penalty_ = {std::max(get_lag_penalty(now), lag), now};
   }
   if (progress.frame_fraction > previous.frame_fraction) {
     confirmed_penalty_ = penalty_;
@@ -179,34 +195,21 @@ void LoadTracker::update_rate() {
   }
 }
 
-void LoadTracker::update_backoff(const Scan& scan, TimePoint now) {
-  // The scans of one trial count once.
-  if (scan.start_time < miss_time_ || is_yielding(scan.cost)) {
-    return;
-  }
-  if (now - scan.start_time - scan.initial_backlog <= get_planned_target(scan.cost)) {
-    lifetime_factor_ = 1;
-    backoff_count_ = std::max(backoff_count_ - 1, 0);
-    return;
-  }
-  miss_time_ = now;
-  lifetime_factor_ = 1 << backoff_count_;
-  backoff_count_ = std::min(backoff_count_ + 1, kMaxProfileBackoffCount);
-}
-
 void LoadTracker::finish_scan(ScanKey key, TimePoint now) {
   Scan scan = scans_.extract(key).mapped();
   advance_scan(scan, {.frame_fraction = 1, .byte_fraction = 1}, now);
   if (scan.is_interrupted) {
     return;
   }
-  update_backoff(scan, now);
   scan.times.back() = now - scan.start_time;
   IdleProfile& profile =
       profiles_
           .try_emplace(scan.cost.version_id,
                        IdleProfile{.times = scan.times, .planned_target = get_planned_target(scan.cost)})
           .first->second;
+  if (scan.times.back() <= profile.times.back()) {
+    profile.delay = get_delay(scan, now);
+  }
   std::ranges::transform(profile.times, scan.times, profile.times.begin(), std::ranges::min);
   profile.finish_time = now;
 }

@@ -1,6 +1,6 @@
 // The leader's estimates for one session: each version's idle profile, the pair's rate, backlog and penalty, and the
-// hospitals' tokens. It sees only how far each scan has come, so the bottleneck may be anywhere: the link, a hidden
-// queue, or either server's cores.
+// hospitals' tokens. It sees only how far each scan has come and when each ping returns, so the bottleneck may be
+// anywhere: the link, a hidden queue, or either server's cores.
 #pragma once
 
 #include <deque>
@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "admission/decision.h"
+#include "admission/delay_estimator.h"
 #include "admission/token_buckets.h"
 #include "base/ids.h"
 
@@ -49,12 +50,17 @@ class LoadTracker {
   // At its recent speed the scan would miss the target, and a new attempt would finish first. It stays true for as long
   // as the latter does.
   bool is_lagging(ScanKey key) const { return scans_.at(key).is_lagging; }
-  Duration get_penalty(TimePoint now) const;
+  // What the scan still needs without a penalty: the rest of its idle profile and of the backlog at its start.
+  Duration get_remaining_time(ScanKey key, TimePoint now) const;
+  // That of a model without a profile. get_load() has each version's own.
+  Duration get_penalty(TimePoint now) const { return get_load({}, now).penalty; }
 
   void record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
                        const ScanCost& cost, TimePoint now) {
     tokens_.record_decision(hospital_name, attempt, decision, cost.online_bytes + cost.supply_bytes, now);
   }
+  // See DelayEstimator::record_ping(). Without any call, only the scans' lag shows that the pair has become slower.
+  void record_ping(TimePoint now) { delay_estimator_.record_ping(now); }
   void start_scan(ScanKey key, const ScanCost& cost, TimePoint now);
   // Call it several times per kReportInterval.
   void update_scans(const std::function<ScanProgress(ScanKey)>& get_progress, TimePoint now);
@@ -70,7 +76,8 @@ class LoadTracker {
   using Profile = std::array<Duration, 33>;
 
   struct IdleProfile {
-    Profile times;  // The minimum of all finished scans.
+    Profile times;     // The minimum of all finished scans.
+    Duration delay{};  // Of the pings during the fastest scan.
     TimePoint finish_time;
     Duration planned_target{};
   };
@@ -79,6 +86,7 @@ class LoadTracker {
     TimePoint start_time;
     TimePoint order_time;
     Duration initial_backlog{};
+    Duration initial_total_delay{};  // Of the pings.
     ScanProgress progress;
     Profile times{};
     size_t point_index = 0;  // The last one of `times` that the scan has reached.
@@ -87,6 +95,7 @@ class LoadTracker {
     bool is_lagging = false;
     bool is_interrupted = false;
   };
+  // The lag that the pings do not explain, as on a link with less bandwidth. Only a further scan can show its end.
   struct Penalty {
     Duration lag{};
     TimePoint time;
@@ -106,6 +115,14 @@ class LoadTracker {
     return std::max(to_seconds(get_planned_target(cost)) / to_seconds(latency_target_), 1.0);
   }
   Duration get_target(const ScanCost& cost, Duration idle_latency) const;
+  Duration get_planned_idle_latency(const ScanCost& cost) const {
+    return std::max(get_planned_target(cost) / 2, cost.planned_latency);
+  }
+  Duration get_lag_penalty(TimePoint now) const;
+  // Of the pings since the scan's start.
+  Duration get_delay(const Scan& scan, TimePoint now) const {
+    return delay_estimator_.get_total_delay(now) - scan.initial_total_delay;
+  }
   // Whether a much faster model has run on the pair.
   bool is_yielding(const ScanCost& cost) const;
   Duration get_transfer_time(double byte_count, const ScanCost& cost) const;
@@ -114,8 +131,6 @@ class LoadTracker {
   // Returns the delay that the backlog at its start does not explain.
   Duration update_lag(Scan& scan, const Profile& idle_times, TimePoint now) const;
   void update_rate();
-  // Lengthens the profiles' lifetime if the finished `scan` missed its target for another cause than the backlog.
-  void update_backoff(const Scan& scan, TimePoint now);
 
   Duration latency_target_;
   double link_bytes_per_s_;  // As configured; 0 is unlimited.
@@ -125,10 +140,8 @@ class LoadTracker {
   double bytes_per_s_ = 0;  // Zero before the first scan.
   RateSample sample_;
   TimePoint update_time_;
+  DelayEstimator delay_estimator_;
   Penalty penalty_;
-  int backoff_count_ = 0;    // The doublings after the next miss. A timely scan takes one back.
-  int lifetime_factor_ = 1;  // Of kProfileLifetime and kPenaltyDecayTime.
-  TimePoint miss_time_;
   Penalty confirmed_penalty_;         // At the last progress of any scan.
   double confirmed_bytes_per_s_ = 0;  // Likewise.
 };

@@ -56,6 +56,9 @@ class LoadTrackerTest : public ::testing::Test {
   void run_for(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       now_ += kStep;
+      if (ping_interval_ && now_.time_since_epoch() % *ping_interval_ == 0s) {
+        tracker_.record_ping(now_);
+      }
       double free_fraction = bytes_per_s_ * to_seconds(kStep) / cost_.online_bytes;
       for (auto next = positions_.begin(); next != positions_.end();) {
         auto& [key, position] = *next++;
@@ -79,6 +82,7 @@ class LoadTrackerTest : public ::testing::Test {
   LoadTracker tracker_{3s, 1000e6};
   ScanCost cost_{.online_bytes = 10e6};
   Duration latency_ = 1s;
+  std::optional<Duration> ping_interval_;
   double bytes_per_s_ = 100e6;
   std::map<ScanKey, double> positions_;
   ScanKey next_key_ = 0;
@@ -141,24 +145,54 @@ TEST_F(LoadTrackerTest, LagBecomesAPenaltyThatDecays) {
   EXPECT_FALSE(get_load().is_profile_current);
 }
 
-TEST_F(LoadTrackerTest, PairThatKeepsMissingTheTargetIsTriedLessOftenUntilAScanIsTimely) {
+TEST_F(LoadTrackerTest, PairWithSlowPingsHasAPenaltyWithoutAnyScanUntilItRecovers) {
+  ping_interval_ = kStep;
   measure_profile();
-  latency_ = 5s;
-  for (const int factor : {1, 2, 4, 8, 8}) {
-    start_scans(2);
-    run_for(latency_ + factor * kProfileLifetime - 1s);
-    EXPECT_TRUE(get_load().is_profile_current) << factor;
-    EXPECT_GT(get_load().penalty, kLagLimit) << factor;
-    run_for(2s);
-    EXPECT_FALSE(get_load().is_profile_current) << factor;
-    EXPECT_EQ(get_load().penalty, 0s) << factor;
+  ping_interval_ = 3 * kStep;
+  for (const Duration duration : {Duration(1s), Duration(10 * kProfileLifetime)}) {
+    run_for(duration);
+    EXPECT_NEAR(to_seconds(get_load().penalty), 2, 0.5);
   }
+  ping_interval_ = kStep;
+  run_for(4s);
+  EXPECT_LT(get_load().penalty, kReportInterval);
+}
+
+TEST_F(LoadTrackerTest, LagThatThePingsExplainEndsWithTheirDelay) {
+  ping_interval_ = kStep;
+  measure_profile();
+  ping_interval_ = 3 * kStep;
+  latency_ = 3s;
+  measure_profile();
+  ping_interval_ = kStep;
+  run_for(4s);
+  EXPECT_LT(get_load().penalty, kReportInterval);
+}
+
+TEST_F(LoadTrackerTest, ProfileOfASlowPeriodCountsItsDelayOnceAndEndsWithIt) {
+  ping_interval_ = kStep;
+  run_for(1s);
+  ping_interval_ = 2 * kStep;
+  latency_ = 2s;
+  measure_profile();
+  EXPECT_TRUE(get_load().is_profile_current);
+  EXPECT_LT(get_load().penalty, 2 * kReportInterval);
+  ping_interval_ = kStep;
+  run_for(2s);
+  EXPECT_FALSE(get_load().is_profile_current);
+}
+
+TEST_F(LoadTrackerTest, RemainingTimeIncludesTheBacklogUntilTheScanHasWaitedForIt) {
+  measure_profile();
   start_scans(1);
-  run_for(latency_ + kProfileLifetime + 1s);
-  latency_ = 1s;
+  const Duration backlog = get_load().backlog;
   start_scans(1);
-  run_for(latency_ + kStep);
-  EXPECT_EQ(get_load().penalty, 0s);
+  EXPECT_EQ(tracker_.get_remaining_time(2, now_), 1s + backlog);
+  run_for(400ms);
+  EXPECT_NEAR(to_seconds(tracker_.get_remaining_time(1, now_)), 0.6, 0.03);
+  bytes_per_s_ = 0;
+  run_for(backlog + 100ms);
+  EXPECT_NEAR(to_seconds(tracker_.get_remaining_time(2, now_)), 0.6, 0.03);
 }
 
 TEST_F(LoadTrackerTest, SlowScanLagsOnlyIfANewAttemptWouldFinishFirst) {

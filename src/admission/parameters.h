@@ -2,6 +2,7 @@
 // journal/scheduling.md has the experiments.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -37,7 +38,17 @@ inline constexpr double kMaxReserveFraction = 1.0 / 3;
 inline constexpr Duration kReportInterval = std::chrono::milliseconds(100);
 // The silence or lag that starts a second attempt: one report interval and TCP's least retransmission timeout.
 inline constexpr Duration kLagLimit = std::chrono::milliseconds(300);
-// The time constant of a penalty. Values from 2 to 60 s gave equal tails.
+// The least time between the starts of two pings, which bounds an idle pair's CPU time.
+inline constexpr Duration kMinPingInterval = kReportInterval / 4;
+// The pings' delay is the higher of its averages over these times. One sees a stall begin, and one spans its gaps.
+inline constexpr std::array kDelayAveragingTimes{2 * kReportInterval, kDefaultLatencyTarget / 2};
+// On a healthy pair, the delay ratio stays below this multiple of the best pair's, which counts as at least the
+// minimum.
+inline constexpr double kDelayVariationFactor = 4;
+inline constexpr double kMinDelayRatio = 0.05;
+// A running scan must tolerate this multiple of the rest, or it gets a hedge (journal/slow-hosts.md).
+inline constexpr double kDelayRiskFactor = 6;
+// The time constant of a penalty that the pings do not explain. Values from 2 to 60 s gave equal tails.
 inline constexpr Duration kPenaltyDecayTime = std::chrono::seconds(10);
 
 // What an empty pool adds to a pair's cost, so that of equally busy pairs the fullest gets a scan. Values up to 1 s
@@ -99,11 +110,8 @@ inline constexpr Duration kMaxRefillDuration = kDefaultLatencyTarget;
 inline constexpr auto kRoundRobinOfferInterval = static_cast<uint64_t>(1 / kTokenRateFraction);
 // A client's subset of the fleet without any request: one study and one faulty pair.
 inline constexpr size_t kMinSubsetSize = kStudyScanCount + 1;
-// Clients ignore an idle latency or a penalty that no scan has confirmed for this long, so that a recovered pair is
+// Clients ignore an idle latency or a lag that no scan has confirmed for this long, so that a recovered pair is
 // tried again, however slow it was.
 inline constexpr Duration kProfileLifetime = 2 * kPenaltyDecayTime;
-// Each such trial of a pair that is still slow makes about two scans late, so each doubles both times, up to this
-// often.
-inline constexpr int kMaxProfileBackoffCount = 3;
 
 }  // namespace twinfer::admission

@@ -89,7 +89,7 @@ void PairPool::update_channels(size_t request_count, bool needs_all_pairs) {
     open_random_channel();
   }
 
-  if (request_count == 0) {
+  if (request_count == 0 && !has_slow_pair()) {
     next_exchange_time_ = now + admission::kSubsetRotationInterval;
   }
   const bool should_exchange = now >= next_exchange_time_ && channels_.size() < pairs_.size();
@@ -211,6 +211,14 @@ size_t PairPool::replace_unready_channels() {
     }
   }
   return unready_channels.size();
+}
+
+bool PairPool::has_slow_pair() const {
+  return std::ranges::any_of(channels_, [](const auto& entry) {
+    const wire::LoadReport* report = entry.second->find_leader_report();
+    return report != nullptr && report->is_ready() &&
+           std::chrono::microseconds(report->penalty_us()) > admission::kLagLimit;
+  });
 }
 
 PairChannel* PairPool::find_costliest_idle_channel() const {

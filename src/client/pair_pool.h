@@ -1,7 +1,7 @@
 // The pairs to which a client is connected.
 //
 // The pool is a random subset of the fleet whose size follows the client's own demand, so a client's connections do
-// not grow with the fleet, and one busy client can still reach every pair. While it has requests, the
+// not grow with the fleet, and one busy client can still reach every pair. While it has requests or a slow pair, the
 // costliest unused pair is exchanged for another. An unready pair gets a substitute and stays connected, so that its
 // load returns when it recovers. It also covers the pairs of each model in use that is not on all of them.
 #pragma once
@@ -68,6 +68,7 @@ class PairPool {
   void retire_channel(PairId pair_id);
   // Returns the number of unready channels that stay open, which is at most kMinPairCount.
   size_t replace_unready_channels();
+  bool has_slow_pair() const;
   PairChannel* find_costliest_idle_channel() const;
 
   EventLoop& loop_;

@@ -513,10 +513,15 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
       version.set_offer_count(count);
     }
   }
-  own_report.clear_lagging_attempt_ids();
-  for (const std::string& id_bytes : report.lagging_attempt_ids()) {
-    if (client.open_attempts.contains(*AttemptId::parse_bytes(id_bytes))) {
-      own_report.add_lagging_attempt_ids(id_bytes);
+  const auto is_other_attempt = [&](const std::string& id_bytes) {
+    return !client.open_attempts.contains(*AttemptId::parse_bytes(id_bytes));
+  };
+  auto& lagging_ids = *own_report.mutable_lagging_attempt_ids();
+  lagging_ids.erase(std::remove_if(lagging_ids.begin(), lagging_ids.end(), is_other_attempt), lagging_ids.end());
+  own_report.clear_running_attempts();
+  for (const wire::LoadReport::RunningAttempt& attempt : report.running_attempts()) {
+    if (!is_other_attempt(attempt.attempt_id())) {
+      *own_report.add_running_attempts() = attempt;
     }
   }
   client.connection->send_message(response);

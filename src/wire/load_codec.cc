@@ -15,6 +15,8 @@ void encode_load(const admission::PairLoad& load, wire::VersionLoad& message) {
   message.set_target_us(encode_microseconds(load.target));
   message.set_idle_latency_us(encode_microseconds(load.idle_latency));
   message.set_is_profile_current(load.is_profile_current);
+  message.set_penalty_us(encode_microseconds(load.penalty));
+  message.set_delay_ratio_per_mille(static_cast<uint32_t>(std::min(1000 * load.delay_ratio, 1e9)));
   message.set_backlog_us(encode_microseconds(load.backlog));
   message.set_scan_time_us(encode_microseconds(load.scan_time));
   message.set_pool_deficit_per_mille(static_cast<uint32_t>(1000 * load.pool_deficit));
@@ -33,7 +35,8 @@ std::optional<admission::PairLoad> decode_load(const wire::LoadReport& report, M
       .target = microseconds(version->target_us()),
       .idle_latency = microseconds(version->idle_latency_us()),
       .is_profile_current = version->is_profile_current(),
-      .penalty = microseconds(report.penalty_us()),
+      .penalty = microseconds(version->has_penalty_us() ? version->penalty_us() : report.penalty_us()),
+      .delay_ratio = version->delay_ratio_per_mille() / 1000.0,
       .backlog = microseconds(version->backlog_us()),
       .scan_time = microseconds(version->scan_time_us()),
       .pool_deficit = std::min(version->pool_deficit_per_mille() / 1000.0, 1.0),

@@ -40,6 +40,9 @@ inline constexpr int kFirstPeerVersionWithUploadProgress = 4;
 // The longest time for one input or output share, however steadily its bytes move: 16 MiB at 1.1 Mbit/s.
 inline constexpr std::chrono::seconds kMaxTransferDuration{120};
 
+// The first version with PeerMessage.ping.
+inline constexpr int kFirstPeerVersionWithPings = 4;
+
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.
 inline constexpr uint32_t kEvaluationVersion = 5;

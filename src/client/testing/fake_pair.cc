@@ -75,6 +75,7 @@ void FakePair::send_load_report(transport::Connection& connection) const {
   version.set_bundle_count(bundle_count);
   encode_load({.idle_latency = idle_latency,
                .is_profile_current = idle_latency > Duration::zero(),
+               .penalty = penalty,
                .backlog = (running_scan_count_ + background_scan_count) * scan_time,
                .scan_time = scan_time,
                .slot_count = bundle_count,

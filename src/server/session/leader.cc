@@ -276,8 +276,12 @@ void Leader::report_load(wire::LoadReport& report) const {
   }
   for (const auto& [batch_id, batch] : running_batches_) {
     for (size_t index = 0; index < batch.scans.size(); ++index) {
-      if (tracker_.is_lagging(get_scan_key(batch_id, index))) {
-        report.add_lagging_attempt_ids(batch.scans[index].attempt_id.to_bytes());
+      const admission::ScanKey key = get_scan_key(batch_id, index);
+      wire::LoadReport::RunningAttempt& attempt = *report.add_running_attempts();
+      attempt.set_attempt_id(batch.scans[index].attempt_id.to_bytes());
+      attempt.set_remaining_time_us(encode_microseconds(tracker_.get_remaining_time(key, get_time())));
+      if (tracker_.is_lagging(key)) {
+        report.add_lagging_attempt_ids(attempt.attempt_id());
       }
     }
   }

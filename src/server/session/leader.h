@@ -32,6 +32,7 @@ class Leader final : public SessionRole {
   SupplyState get_supply_state(ModelVersionId version_id) const override {
     return inventory_.get_supply_state(version_id);
   }
+  void record_ping() override { tracker_.record_ping(get_time()); }
   void handle_heartbeat(const wire::PeerHeartbeat& heartbeat) override { inventory_.handle_heartbeat(heartbeat); }
 
  private:

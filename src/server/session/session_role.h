@@ -45,7 +45,7 @@ class SessionRole {
   // `can_refill_pool` says that it lacks only data connections or its first OTs.
   virtual Status update_state(const Status& readiness, bool can_refill_pool) = 0;
 
-  // Fills in everything but the readiness, the running scans and the tokens. Lists the lagging attempts of all clients.
+  // Fills in everything but the readiness, the running scans and the tokens. Lists the running attempts of all clients.
   virtual void report_load(wire::LoadReport& report) const = 0;
   virtual uint32_t count_tokens(const std::string& hospital_name) const = 0;
   // See BundleInventory::prepare_activation().
@@ -54,6 +54,8 @@ class SessionRole {
   virtual bool abandon_preparation(ModelVersionId /*version_id*/) { return false; }
   virtual void record_waiting_requests(const admission::Demands& /*demands*/) {}
   virtual SupplyState get_supply_state(ModelVersionId /*version_id*/) const { return {}; }
+  // This server sends the ping of PingRelay.
+  virtual void record_ping() {}
 
   // The fields of a heartbeat that only one role sends.
   virtual void extend_heartbeat(wire::PeerHeartbeat& /*heartbeat*/) const {}
