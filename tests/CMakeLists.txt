@@ -5,7 +5,7 @@ target_link_libraries(write_test_model PRIVATE twinfer_model_testing)
 add_executable(evaluate_onnx evaluate_onnx.cc)
 target_link_libraries(evaluate_onnx PRIVATE twinfer_compiler)
 
-add_executable(model_lifecycle_test model_lifecycle_test.cc model_register_test.cc)
+add_executable(model_lifecycle_test model_lifecycle_test.cc model_register_test.cc model_upload_test.cc)
 target_link_libraries(model_lifecycle_test PRIVATE twinfer_client_testing twinfer_server GTest::gmock_main)
 add_test(NAME model_lifecycle_test COMMAND model_lifecycle_test)
 

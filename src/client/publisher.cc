@@ -9,6 +9,13 @@ namespace {
 
 // 8 MiB of chunks fill 2 Gbit/s at a round trip of 30 ms.
 constexpr size_t kMaxPendingRequestCount = 8;
+// The running uploads' next chunks total at most this, plus the chunks that were confirmed in kUploadRateDuration.
+constexpr size_t kMinUploadWindowBytes = 2 * kMinCopiesPerOperator * model::kUploadChunkBytes;
+// An upload without progress for this long also leaves the window, so that a stalled server delays no other.
+constexpr Duration kUploadRateDuration = std::chrono::seconds(2);
+constexpr Duration kUploadCheckInterval = std::chrono::milliseconds(250);
+// A waiting server is asked again what it has, which also keeps its connection open.
+constexpr Duration kWaitingUploadPollInterval = std::chrono::seconds(3);
 // From the answers of a majority, which show every confirmed record. A stalled server must not delay a rollback.
 constexpr Duration kListingTimeout = std::chrono::seconds(10);
 constexpr int kMaxInventoryRequestCount = 3;
@@ -66,9 +73,16 @@ void Publisher::publish_version(const std::array<model::ModelShare, 2>& shares, 
     share_files_[get_party_index(share.party)] = std::make_shared<const Buffer>(model::serialize_share(share));
   }
   uploads_.assign(call_.get_servers().size(), {});
+  loop_.post_after(kUploadCheckInterval, call_timer_.bind_callback([this] { run_upload_checks(); }));
   call_.call_servers(
-      [this](Server& server) { begin_upload(server); },
+      [this](Server& server) {
+        wire::VendorRequest request;
+        *request.mutable_apply_record() = upload_claim_;
+        server.link->send_request(request, {}, [](const wire::VendorResponse& /*response*/, Buffer) {});
+        begin_upload(server);
+      },
       [this, on_done = std::move(on_done)](ServerReport report) mutable {
+        call_timer_.cancel_callbacks();
         if (const Status copies = call_.check_copies(report); !copies.is_ok()) {
           on_done(describe_failures(fmt::format("not confirmed: {}, so repeat the command", copies.get_error().message),
                                     report));
@@ -90,16 +104,59 @@ double Publisher::get_upload_progress() const {
 
 void Publisher::begin_upload(Server& server) {
   const size_t file_size = share_files_[server.party_index]->size();
+  uploads_[server.index] = {.received_byte_count = uploads_[server.index].received_byte_count};
   wire::VendorRequest request;
-  *request.mutable_apply_record() = upload_claim_;
-  server.link->send_request(request, {}, [](const wire::VendorResponse& /*response*/, Buffer) {});
   set_upload(*request.mutable_begin_upload(), upload_version_->id, file_size);
   request.mutable_begin_upload()->set_model_name(upload_version_->manifest.name);
   server.link->send_request(request, {}, [this, &server, file_size](const wire::VendorResponse& response, Buffer) {
-    uploads_[server.index].received_byte_count = std::min<size_t>(response.progress().received_byte_count(), file_size);
-    uploads_[server.index].sent_byte_count = uploads_[server.index].received_byte_count;
-    continue_upload(server);
+    const size_t byte_count = std::min<size_t>(response.progress().received_byte_count(), file_size);
+    uploads_[server.index] = {byte_count, byte_count, byte_count < file_size, loop_.get_time()};
+    byte_count < file_size ? start_waiting_uploads() : continue_upload(server);
   });
+}
+
+void Publisher::run_upload_checks() {
+  loop_.post_after(kUploadCheckInterval, call_timer_.bind_callback([this] { run_upload_checks(); }));
+  start_waiting_uploads();
+  for (Server& server : call_.get_servers()) {
+    UploadState& upload = uploads_[server.index];
+    if (server.link == nullptr || !server.was_connected) {
+      continue;
+    }
+    if (upload.is_waiting && loop_.get_time() - upload.progress_time >= kWaitingUploadPollInterval) {
+      begin_upload(server);
+    } else if (upload.sent_byte_count > upload.received_byte_count && server.link->check_upload_progress()) {
+      upload.progress_time = loop_.get_time();
+    }
+  }
+}
+
+void Publisher::start_waiting_uploads() {
+  const TimePoint now = loop_.get_time();
+  std::erase_if(confirmed_chunks_, [&](const auto& chunk) { return now - chunk.first > kUploadRateDuration; });
+  size_t window_bytes = kMinUploadWindowBytes;
+  for (const auto& [time, byte_count] : confirmed_chunks_) {
+    window_bytes += byte_count;
+  }
+  const auto count_running_bytes = [&](const Server& server) -> size_t {
+    const UploadState& upload = uploads_[server.index];
+    const bool is_running = server.link != nullptr && upload.sent_byte_count > upload.received_byte_count &&
+                            now - upload.progress_time <= kUploadRateDuration;
+    return is_running ? std::min(upload.sent_byte_count - upload.received_byte_count, model::kUploadChunkBytes) : 0;
+  };
+  size_t running_bytes = 0;
+  for (const Server& server : call_.get_servers()) {
+    running_bytes += count_running_bytes(server);
+  }
+  for (Server& server : call_.get_servers()) {
+    UploadState& upload = uploads_[server.index];
+    if (running_bytes < window_bytes && upload.is_waiting && server.link != nullptr && server.was_connected) {
+      upload.is_waiting = false;
+      upload.progress_time = now;
+      continue_upload(server);
+      running_bytes += count_running_bytes(server);
+    }
+  }
 }
 
 void Publisher::continue_upload(Server& server) {
@@ -111,13 +168,22 @@ void Publisher::continue_upload(Server& server) {
         Bytes(*file).subspan(sent_byte_count, std::min(model::kUploadChunkBytes, file->size() - sent_byte_count));
     set_upload(*request.mutable_upload_chunk(), upload_version_->id, sent_byte_count);
     sent_byte_count += chunk.size();
-    server.link->send_request(request, {file, chunk},
-                              [this, &server, end = sent_byte_count](const auto& /*response*/, Buffer) {
-                                uploads_[server.index].received_byte_count = end;
-                                continue_upload(server);
-                              });
+    server.link->send_request(
+        request, {file, chunk},
+        [this, &server, end = sent_byte_count, size = chunk.size()](const wire::VendorResponse& response, Buffer) {
+          UploadState& upload = uploads_[server.index];
+          if (response.progress().is_stored()) {
+            upload.sent_byte_count = share_files_[server.party_index]->size();
+          }
+          upload.received_byte_count = end;
+          upload.progress_time = loop_.get_time();
+          confirmed_chunks_.emplace_back(loop_.get_time(), size);
+          continue_upload(server);
+          start_waiting_uploads();
+        });
   }
   if (server.link->get_pending_count() == 0) {
+    uploads_[server.index].received_byte_count = file->size();
     set_upload(*request.mutable_finish_upload(), upload_version_->id, 0);
     server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response, Buffer) {
       call_.finish_server(server, response.progress().is_stored() ? Status()

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 
 #include "client/register_proposer.h"
 #include "model/sharing.h"
@@ -20,7 +21,8 @@ class Publisher {
             std::string organisation, const identity::Signer& signer, const identity::SignatureVerifier& verifier,
             wire::ClusterScope scope = {});
 
-  // Claims the model's name, and sends each server what it lacks of its own party's share.
+  // Claims the model's name, and sends each server what it lacks of its own party's share. Only as many uploads run at
+  // once as the vendor's link can carry. The waiting servers may meanwhile copy the share from their operator's others.
   void publish_version(const std::array<model::ModelShare, 2>& shares, ReportCallback on_done);
   // The mean over the servers of the share's received fraction.
   double get_upload_progress() const;
@@ -53,9 +55,13 @@ class Publisher {
   struct UploadState {
     size_t sent_byte_count = 0;
     size_t received_byte_count = 0;
+    bool is_waiting = false;  // The server has answered begin_upload(), and gets no chunk yet.
+    TimePoint progress_time;  // Of that answer, or of the last bytes that have arrived.
   };
 
   void begin_upload(Server& server);
+  void run_upload_checks();
+  void start_waiting_uploads();
   void continue_upload(Server& server);
   void request_inventory(Server& server, int request_count);
   Baseline collect_baseline() const;
@@ -84,7 +90,8 @@ class Publisher {
   std::shared_ptr<const model::ModelVersion> upload_version_;
   wire::SignedRecord upload_claim_;
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;
-  std::vector<UploadState> uploads_;  // By server index.
+  std::vector<UploadState> uploads_;                           // By server index.
+  std::deque<std::pair<TimePoint, size_t>> confirmed_chunks_;  // The times and sizes of the recent ones.
   // By server index: the last answer of a leader whose pair serves any version.
   std::vector<std::optional<bool>> lacks_bundles_;
   TimePoint preparation_start_time_;

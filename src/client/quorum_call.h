@@ -41,6 +41,7 @@ class QuorumCall {
   void finish_open_servers(const Status& status = {});
 
   const std::vector<Server>& get_servers() const { return servers_; }
+  std::vector<Server>& get_servers() { return servers_; }
   std::vector<ServerInventory> list_inventories() const { return {servers_.begin(), servers_.end()}; }
   std::set<std::string> list_successful_names() const;
   bool has_majority() const;

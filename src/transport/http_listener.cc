@@ -149,8 +149,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
       idle_start_time_ = get_time();
       keeps_alive = parser.is_done() && parser.keep_alive() && is_framing_valid_ && !is_closing_;
       auto message = create_message(std::move(response), parser.get().method() == http::verb::head, keeps_alive);
-      tcp_stream_.expires_after(is_closing_ ? kStopTimeout : kTransferIdleTimeout);
-      co_await http::async_write(stream, message, use_awaitable);
+      http::response_serializer<http::string_body> serializer(message);
+      for (const TimePoint deadline = get_time() + (is_closing_ ? kStopTimeout : kBodyTimeout);
+           !serializer.is_done();) {
+        tcp_stream_.expires_at(std::min(deadline, get_time() + kTransferIdleTimeout));
+        co_await http::async_write_some(stream, serializer, use_awaitable);
+        idle_start_time_ = get_time();
+      }
     }
     tcp_stream_.expires_after(is_closing_ ? kStopTimeout : kLingerTimeout);
   }

@@ -43,6 +43,15 @@ void ModelStoreLink::send_request(const wire::VendorRequest& request, Payload pa
   restart_timer();
 }
 
+bool ModelStoreLink::check_upload_progress() {
+  const uint64_t byte_count = connection_->read_delivered_byte_count();
+  if (std::exchange(delivered_byte_count_, byte_count) == byte_count) {
+    return false;
+  }
+  restart_timer();
+  return true;
+}
+
 void ModelStoreLink::handle_message(Message message) {
   const auto response = message.parse_header<wire::VendorResponse>();
   if (response.is_ok() && response->has_error()) {

@@ -25,6 +25,9 @@ class ModelStoreLink {
   std::string get_peer_authority_key() const { return connection_->get_peer_authority_key(); }
   // Requires on_connected.
   void send_request(const wire::VendorRequest& request, Payload payload, ResponseCallback on_response);
+  // Returns whether bytes have reached the server since the last call, and then restarts the timeout. Requires
+  // on_connected.
+  bool check_upload_progress();
   size_t get_pending_count() const { return pending_.size(); }
 
  private:
@@ -37,6 +40,7 @@ class ModelStoreLink {
   Callback<void(Error)> on_failed_;
   std::unique_ptr<Connection> connection_;
   std::deque<ResponseCallback> pending_;
+  uint64_t delivered_byte_count_ = 0;
   Lifetime timer_;
   Lifetime lifetime_;
 };
