@@ -55,6 +55,8 @@ class Router {
     virtual bool has_stalled_upload(PairId /*pair_id*/) const { return false; }
     virtual bool is_eligible(RequestKey key, PairId pair_id) const = 0;
     virtual AttemptHealth get_health(RequestKey key, PairId pair_id) const = 0;
+    // LoadTracker::get_remaining_time(), if the pair's last report has it.
+    virtual std::optional<Duration> find_remaining_time(RequestKey /*key*/, PairId /*pair_id*/) const { return {}; }
     virtual void start_attempt(RequestKey key, PairId pair_id, const AttemptClass& attempt) = 0;
   };
 
@@ -127,6 +129,7 @@ class Router {
     PairLoad load;
     Duration base_cost{};  // Without the backlog.
     bool lists_version = false;
+    TimePoint report_time;
   };
   struct Selection {
     Candidate* candidate = nullptr;
@@ -139,8 +142,13 @@ class Router {
   std::vector<Candidate>& get_candidates(ModelVersionId version_id);
   bool is_eligible(RequestKey key, PairId pair_id) const;
   bool is_bulk_upload(const Request& request, const AttemptClass& attempt) const;
-  Selection select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement);
+  Selection select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement,
+                        std::optional<Duration> hedge_latency = {});
   void start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt);
+  // A pessimistic estimate of the time until the attempt's result. Zero if its pair gives none.
+  Duration estimate_remaining_time(RequestKey key, const OpenAttempt& attempt);
+  // The highest latency with which a further attempt would be timely, if the request may miss the target without one.
+  std::optional<Duration> find_hedge_latency(RequestKey key);
   void start_second_attempts();
   void update_queue_order(ModelVersionId version_id, Queue& queue);
   bool is_near_deadline(const Request& request, double age_fraction) const;

@@ -28,6 +28,35 @@ std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
   return costs;
 }
 
+// A stopped leader cannot report its delay, so the time by which its report is overdue counts as such.
+std::vector<PairState> add_silence(std::vector<PairState> pairs, TimePoint now) {
+  for (PairState& pair : pairs) {
+    const Duration silence = now - pair.report_time - kReportInterval - kMinPingInterval;
+    if (pair.load && silence > Duration::zero()) {
+      const double ratio = to_seconds(std::min(silence, kLagLimit)) / to_seconds(kDelayAveragingTimes.front());
+      pair.load->delay_ratio += ratio;
+      pair.load->penalty += from_seconds(ratio * to_seconds(pair.load->idle_latency));
+    }
+  }
+  return pairs;
+}
+
+// Of a scan that needs `idle_time` without a penalty, if the pair's delay ratio rises by `added_ratio`. One report
+// interval is for the shares' way to the pair and back.
+Duration estimate_latency(const PairLoad& load, Duration idle_time, double added_ratio) {
+  const double fraction = std::min(to_seconds(idle_time) / to_seconds(std::max(load.idle_latency, Duration(1))), 1.0);
+  return idle_time + kReportInterval +
+         from_seconds(fraction * (to_seconds(load.penalty) + added_ratio * to_seconds(load.idle_latency)));
+}
+
+// A hedge must be timely also at the top of the pair's usual variation. A pool that is refilled at full speed has no
+// bundle for it.
+bool can_hedge(const PairLoad& load, Duration max_latency) {
+  return estimate_latency(load, load.idle_latency + load.backlog, (kDelayVariationFactor - 1) * load.delay_ratio) <=
+             max_latency &&
+         load.pool_deficit <= kRefillFraction;
+}
+
 }  // namespace
 
 std::optional<size_t> find_costliest_pair(const std::vector<PairState>& pairs,
@@ -71,7 +100,7 @@ std::vector<Router::Candidate> Router::list_candidates(ModelVersionId version_id
     const Duration base_cost = costs[index] - load.backlog;
     const auto [begin, end] = acceptance_times.equal_range(pair.id);
     load.add_scans(std::count_if(begin, end, [&](const auto& entry) { return entry.second > pair.report_time; }));
-    candidates.push_back({pair.id, load, base_cost, pair.load.has_value()});
+    candidates.push_back({pair.id, load, base_cost, pair.load.has_value(), pair.report_time});
   }
   return candidates;
 }
@@ -80,7 +109,7 @@ std::vector<Router::Candidate>& Router::get_candidates(ModelVersionId version_id
   const auto [entry, is_new] = candidates_.try_emplace(version_id);
   std::vector<Candidate>& candidates = entry->second;
   if (is_new) {
-    candidates = list_candidates(version_id, fleet_.list_pairs(version_id));
+    candidates = list_candidates(version_id, add_silence(fleet_.list_pairs(version_id), routing_time_));
     if (!candidates.empty()) {  // Clients break ties differently.
       std::rotate(candidates.begin(), candidates.begin() + ptrdiff_t(random_.generate_uint64() % candidates.size()),
                   candidates.end());
@@ -92,7 +121,8 @@ std::vector<Router::Candidate>& Router::get_candidates(ModelVersionId version_id
   return candidates;
 }
 
-Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement) {
+Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement,
+                                      std::optional<Duration> hedge_latency) {
   const Request& request = requests_.at(key);
   const auto get_rank = [](const Candidate& candidate) {
     return std::tuple(!candidate.lists_version, candidate.base_cost + candidate.load.backlog,
@@ -113,6 +143,7 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
     if ((requirement == Requirement::kNone || is_admitted(decide_admission(candidate.load, attempt))) &&
         (requirement != Requirement::kAdmissionDespitePenalty ||
          (candidate.load.penalty <= candidate.load.get_slack() && count_spare_scans(candidate.load) > 0)) &&
+        (!hedge_latency || can_hedge(candidate.load, *hedge_latency)) &&
         (selection.candidate == nullptr || get_rank(candidate) < get_rank(*selection.candidate)) &&
         is_eligible(key, candidate.id)) {
       selection.candidate = &candidate;
@@ -126,8 +157,53 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
   return selection;
 }
 
-// A slowdown of the whole fleet gives every pair a penalty above its slack, and so starts no second attempt.
-// A lagging attempt will still finish, so its duplicate takes only spare capacity, and no other scan's bundle.
+Duration Router::estimate_remaining_time(RequestKey key, const OpenAttempt& attempt) {
+  const std::vector<Candidate>& candidates = get_candidates(requests_.at(key).version_id);
+  const auto pair = std::ranges::find(candidates, attempt.pair_id, &Candidate::id);
+  if (pair == candidates.end() || !pair->lists_version) {
+    return Duration::zero();
+  }
+  Duration idle_time = pair->load.idle_latency + pair->load.backlog - pair->load.scan_time;
+  if (const std::optional<Duration> reported_time = fleet_.find_remaining_time(key, attempt.pair_id)) {
+    idle_time = *reported_time - std::min({routing_time_ - pair->report_time, kReportInterval, *reported_time});
+  } else if (attempt.acceptance_time <= pair->report_time) {
+    return Duration::zero();
+  }
+  // A delay that the best pair's noise does not explain may be the start of a much longer one.
+  double best_ratio = pair->load.delay_ratio;
+  for (const Candidate& candidate : candidates) {
+    best_ratio = candidate.lists_version ? std::min(best_ratio, candidate.load.delay_ratio) : best_ratio;
+  }
+  const double unusual_ratio = pair->load.delay_ratio - kDelayVariationFactor * std::max(best_ratio, kMinDelayRatio);
+  return estimate_latency(pair->load, idle_time, kDelayRiskFactor * std::max(unusual_ratio, 0.0));
+}
+
+std::optional<Duration> Router::find_hedge_latency(RequestKey key) {
+  const Request& request = requests_.at(key);
+  const Duration age = routing_time_ - request.start_time;
+  if (request.is_bulk || age >= queues_.at(request.version_id).reference_load.target) {
+    return std::nullopt;
+  }
+  Duration remaining_time = Duration::max();
+  for (const OpenAttempt& attempt : request.attempts) {
+    if (fleet_.get_health(key, attempt.pair_id) == AttemptHealth::kNormal) {
+      remaining_time = std::min(remaining_time, estimate_remaining_time(key, attempt));
+    }
+  }
+  // A slow pair has raised its own target.
+  Duration target = Duration::max();
+  for (const Candidate& candidate : get_candidates(request.version_id)) {
+    target = candidate.lists_version ? std::min(target, candidate.load.target) : target;
+  }
+  if (remaining_time <= target - age) {
+    return std::nullopt;
+  }
+  return std::min(target - age, remaining_time - kLagLimit);
+}
+
+// Only a request whose attempts have all stalled may use a token or the reserve. Any other one will still finish, so
+// its duplicate takes only spare capacity. A slowdown of the whole fleet leaves no pair that is timely despite its
+// penalty, and so starts none. A hedge is a duplicate of an attempt that does not lag yet, but may miss the target.
 void Router::start_second_attempts() {
   stalled_keys_.clear();
   for (const RequestKey key : running_keys_) {
@@ -139,14 +215,16 @@ void Router::start_second_attempts() {
       lagging_count += health == AttemptHealth::kLagging ? 1 : 0;
       normal_count += health == AttemptHealth::kNormal ? 1 : 0;
     }
-    if (normal_count > 0 || lagging_count > (request.is_bulk ? 0 : 1)) {
+    const std::optional<Duration> hedge_latency = normal_count > 0 ? find_hedge_latency(key) : std::nullopt;
+    if (normal_count > 0 ? !hedge_latency : lagging_count > (request.is_bulk ? 0 : 1)) {
       continue;
     }
+    const bool is_stalled = normal_count + lagging_count == 0;
     const AttemptClass attempt = get_attempt_class(request);
-    const auto requirement = lagging_count > 0 ? Requirement::kAdmissionDespitePenalty : Requirement::kAdmission;
-    if (Candidate* candidate = select_pair(key, attempt, requirement).candidate) {
+    const auto requirement = is_stalled ? Requirement::kAdmission : Requirement::kAdmissionDespitePenalty;
+    if (Candidate* candidate = select_pair(key, attempt, requirement, hedge_latency).candidate) {
       start_attempt(key, *candidate, attempt);
-    } else if (lagging_count == 0) {
+    } else if (is_stalled) {
       stalled_keys_.insert(key);
     }
   }

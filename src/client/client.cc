@@ -427,6 +427,21 @@ admission::AttemptHealth Client::get_health(RequestIndex index, PairId pair_id) 
              : admission::AttemptHealth::kNormal;
 }
 
+std::optional<Duration> Client::find_remaining_time(RequestIndex index, PairId pair_id) const {
+  const Attempt& attempt = *requests_.at(index).attempts.at(pair_id);
+  const wire::LoadReport* report = attempt.get_channel().find_leader_report();
+  // Reports wait behind an output share, and their delay then says nothing about the pair.
+  if (report == nullptr || attempt.get_channel().is_downloading()) {
+    return Duration::zero();
+  }
+  const auto entry = std::ranges::find(report->running_attempts(), attempt.get_id().to_bytes(),
+                                       &wire::LoadReport::RunningAttempt::attempt_id);
+  if (entry == report->running_attempts().end()) {
+    return std::nullopt;
+  }
+  return std::chrono::microseconds(entry->remaining_time_us());
+}
+
 void Client::start_attempt(RequestIndex index, PairId pair_id, const admission::AttemptClass& attempt_class) {
   PendingRequest& pending = requests_.at(index);
   for (const auto& [earlier_pair_id, attempt] : pending.attempts) {

@@ -180,6 +180,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   bool has_stalled_upload(PairId pair_id) const override;
   bool is_eligible(RequestIndex index, PairId pair_id) const override;
   admission::AttemptHealth get_health(RequestIndex index, PairId pair_id) const override;
+  std::optional<Duration> find_remaining_time(RequestIndex index, PairId pair_id) const override;
   void start_attempt(RequestIndex index, PairId pair_id, const admission::AttemptClass& attempt_class) override;
 
   void run_periodic_checks();

@@ -43,6 +43,7 @@ struct Attempt {
   size_t version_index = 0;
   AttemptClass attempt_class;
   double position = 0;  // From 0 to 1 along the idle profile.
+  FlightChain flights;
 };
 
 struct Pair {
@@ -51,6 +52,9 @@ struct Pair {
   double noise_fraction = 0;
   LoadTracker tracker{kDefaultLatencyTarget, 0};
   OfferAllocator allocator;
+  std::array<SlowHost, 2> hosts;
+  FlightChain pings;
+  bool is_report_due = false;
   std::deque<Attempt> arrivals;
   std::map<ScanKey, Attempt> scans;
   std::array<double, 2> bundle_counts{};
@@ -64,6 +68,7 @@ struct Pair {
   std::array<PairLoad, 2> loads;
   std::array<Offers, 2> offers;
   std::set<RequestKey> lagging_keys;
+  std::map<RequestKey, Duration> remaining_times;
 };
 
 class FleetModel {
@@ -74,6 +79,10 @@ class FleetModel {
       pairs_[id].id = id;
       pairs_[id].bundle_counts = {static_cast<double>(scenario.mode.slot_count), kInactiveSlotCount};
       pairs_[id].tracker = create_tracker();
+      for (size_t party_index = scenario.slowness.affects_leader ? 0 : 1; party_index < 2; ++party_index) {
+        pairs_[id].hosts[party_index] = {scenario.slowness, scenario.duration_s,
+                                         (seed * pairs_.size() + id) * 2 + party_index};
+      }
       pairs_[id].idle_latency_s = scenario.mode.idle_latency_s * (1 + kCpuLatencyFraction * draw_fraction() / 2) +
                                   kFlightCount * (scenario.round_trip_s - 0.030) / 2;
     }
@@ -94,7 +103,8 @@ class FleetModel {
         deliver();
       }
       for (Pair& pair : pairs_) {
-        advance_pair(pair, (step + pair.id) % (kReportInterval / kStep) == 0);
+        pair.is_report_due |= (step + pair.id) % (kReportInterval / kStep) == 0;
+        advance_pair(pair);
       }
       if (now_ < end_time) {
         submit_studies();
@@ -147,6 +157,10 @@ class FleetModel {
       }
       return pair.lagging_keys.contains(key) ? AttemptHealth::kLagging : AttemptHealth::kNormal;
     }
+    std::optional<Duration> find_remaining_time(RequestKey key, PairId pair_id) const override {
+      const auto entry = model.pairs_[pair_id].remaining_times.find(key);
+      return entry == model.pairs_[pair_id].remaining_times.end() ? std::nullopt : std::optional(entry->second);
+    }
     void start_attempt(RequestKey key, PairId pair_id, const AttemptClass& attempt_class) override {
       Request& request = requests.at(key);
       ++request.open_attempt_count;
@@ -159,7 +173,9 @@ class FleetModel {
       const size_t unusable_count =
           std::ranges::count_if(subset, [&](const auto& entry) { return !model.is_usable(model.pairs_[entry.first]); });
       const size_t size = std::min(model.pairs_.size(), get_subset_size(requests.size()) + unusable_count);
-      if (requests.empty() && subset.size() <= size) {
+      const bool has_slow_pair = std::ranges::any_of(
+          subset, [&](const auto& entry) { return model.pairs_[entry.first].loads[0].penalty > kLagLimit; });
+      if (requests.empty() && subset.size() <= size && !has_slow_pair) {
         rotation_time = model.now_ + kSubsetRotationInterval;
       }
       if (model.now_ >= rotation_time && size < model.pairs_.size()) {
@@ -225,6 +241,10 @@ class FleetModel {
   }
   bool is_usable(const Pair& pair) const {
     return pair.report_time > pair.ready_time && now_ - pair.report_time <= kLagLimit;
+  }
+  // At some time during the last step.
+  bool is_leader_running(const Pair& pair) const {
+    return !scenario_.slowness.stops_event_loop || pair.hosts[0].get_resume_time(now_ - kStep) <= now_;
   }
   size_t get_active_version() const {
     return scenario_.has_rollback &&
@@ -339,7 +359,7 @@ class FleetModel {
     return load;
   }
 
-  void advance_pair(Pair& pair, bool is_report_due) {
+  void advance_pair(Pair& pair) {
     if (pair.session_end_time && now_ >= *pair.session_end_time) {
       for (const auto& [scan_key, attempt] : std::exchange(pair.scans, {})) {
         send_reply(pair, attempt, Reply::kFailed);
@@ -355,11 +375,16 @@ class FleetModel {
       }
     }
     if (now_ < std::max(pair.ready_time, pair.resume_time)) {
+      pair.pings.delay_until(now_);
+      pair.is_report_due = false;
       return;
     }
     advance_scans(pair);
+    if (!is_leader_running(pair)) {
+      return;
+    }
     admit_attempts(pair);
-    if (is_report_due) {
+    if (std::exchange(pair.is_report_due, false)) {
       pair.report_time = now_;
       pair.noise_fraction = -scenario_.noise_fraction * std::log(1 - random_.generate_fraction());
       for (size_t index = 0; index < (scenario_.has_rollback ? 2 : 1); ++index) {
@@ -367,7 +392,9 @@ class FleetModel {
         pair.offers[index] = pair.allocator.allocate_offers(get_version_id(index), pair.loads[index], now_);
       }
       pair.lagging_keys.clear();
+      pair.remaining_times.clear();
       for (const auto& [scan_key, attempt] : pair.scans) {
+        pair.remaining_times[attempt.key] = pair.tracker.get_remaining_time(scan_key, now_);
         if (pair.tracker.is_lagging(scan_key)) {
           pair.lagging_keys.insert(attempt.key);
         }
@@ -386,12 +413,17 @@ class FleetModel {
     const double latency_s =
         pair.idle_latency_s * (1 + pair.noise_fraction + kCpuLatencyFraction * (get_factor(FaultKind::kSlowCpu) - 1)) +
         kFlightCount * scenario_.round_trip_s * (get_factor(FaultKind::kLongRoundTrip) - 1) / 2;
+    const Duration flight_duration =
+        from_seconds(scenario_.round_trip_s / 2 * (get_factor(FaultKind::kLongRoundTrip) + pair.noise_fraction));
+    pair.pings.advance_to(now_, std::max(flight_duration, kMinPingInterval / 2), pair.hosts,
+                          [&](TimePoint time) { pair.tracker.record_ping(time); });
     double free_bytes = scenario_.link_mbit_s * 1e6 / 8 * step_s / get_factor(FaultKind::kSlowLink);
     for (auto next = pair.scans.begin(); next != pair.scans.end();) {
       auto& [scan_key, attempt] = *next++;
       const double sent_fraction = get_byte_fraction(attempt.position);
       const double max_fraction = std::min(sent_fraction + free_bytes / scenario_.mode.online_bytes, 1.0);
-      attempt.position = std::min(attempt.position + step_s / latency_s, 1 - std::sqrt(1 - max_fraction));
+      const double progress_s = step_s - to_seconds(attempt.flights.advance_to(now_, flight_duration, pair.hosts));
+      attempt.position = std::min(attempt.position + progress_s / latency_s, 1 - std::sqrt(1 - max_fraction));
       free_bytes = std::max(
           free_bytes - (get_byte_fraction(attempt.position) - sent_fraction) * scenario_.mode.online_bytes, 0.0);
       if (attempt.position >= 1) {
@@ -404,7 +436,9 @@ class FleetModel {
       const double position = pair.scans.at(key).position;
       return ScanProgress{position, get_byte_fraction(position)};
     };
-    pair.tracker.update_scans(get_progress, now_);
+    if (is_leader_running(pair)) {
+      pair.tracker.update_scans(get_progress, now_);
+    }
 
     double new_count = std::min(scenario_.mode.max_bundles_per_s * step_s / get_factor(FaultKind::kSlowCpu),
                                 scenario_.mode.bundle_bytes > 0 ? free_bytes / scenario_.mode.bundle_bytes : 1) /
@@ -433,7 +467,7 @@ class FleetModel {
         --pair.bundle_counts[attempt.version_index];
         pair.last_scan_time = now_;
         pair.tracker.start_scan(next_key_, get_cost(attempt.version_index), now_);
-        pair.scans.emplace(next_key_++, attempt);
+        pair.scans.emplace(next_key_++, attempt).first->second.flights.delay_until(now_);
       }
     }
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "admission/parameters.h"
+#include "admission/testing/slow_host.h"
 
 namespace twinfer::admission::testing {
 
@@ -44,6 +45,7 @@ struct FleetScenario {
   double round_trip_s = 0.030;
   // The mean fraction by which hosts and generation slow a scan. Each pair draws it anew at every report.
   double noise_fraction = 0;
+  Slowness slowness;
   // Of 40 hospitals with Zipf weights, in studies of 1 to `max_study_scan_count` scans.
   double scans_per_s = 20;
   size_t max_study_scan_count = 3;
