@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/buffer_cache.h"
+#include "base/snapshot_detector.h"
 #include "base/system_event_loop.h"
 #include "base/worker_pool.h"
 #include "config/table_reader.h"
@@ -229,6 +230,10 @@ Status run_node_process(const config::NodeConfig& config, NodeFileLoader load_fi
   file_limit.rlim_cur = file_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &file_limit);
   start_structured_log(config.identity);
+  if (const Status& status = get_snapshot_detector().get_status(); !status.is_ok()) {
+    spdlog::log(status.get_error().code == ErrorCode::kNotFound ? spdlog::level::info : spdlog::level::warn,
+                "the restore of a memory snapshot would not be detected: {}", status.get_error().message);
+  }
   TWINFER_RETURN_IF_ERROR(NodeProcess(config, load_file).run_service(create_service));
   spdlog::info("stopped");
   return {};

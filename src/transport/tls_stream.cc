@@ -10,6 +10,8 @@
 #include <bit>
 #include <tuple>
 
+#include "base/snapshot_detector.h"
+
 namespace twinfer::transport {
 namespace {
 
@@ -132,6 +134,7 @@ void TlsStream::start_tls() {
 }
 
 void TlsStream::continue_handshake() {
+  exit_if_restored_from_snapshot();
   int result = SSL_do_handshake(session_.get());
   if (result == 1 && handshake_.expected_peer) {
     uint8_t accepted_byte = 0;
@@ -407,6 +410,7 @@ bool TlsStream::flush_output() {
   while (BIO_ctrl_pending(output_.get()) > 0) {
     char* records = nullptr;
     const int record_bytes = BIO_nread0(output_.get(), &records);
+    exit_if_restored_from_snapshot();
     const ssize_t byte_count = write(socket_.native_handle(), records, record_bytes);
     if (byte_count >= 0) {
       BIO_nread(output_.get(), &records, static_cast<int>(byte_count));
