@@ -17,12 +17,6 @@ Block create_counter(Domain domain, uint64_t iteration_number, uint64_t index) {
   return {index, iteration_number << 8 | static_cast<uint64_t>(domain)};
 }
 
-size_t get_batches_per_iteration(const Parameters& parameters) {
-  const size_t group_count = parameters.max_segment_count * parameters.groups_per_segment;
-  TWINFER_CHECK(group_count > parameters.get_base_group_count());
-  return (group_count - parameters.get_base_group_count()) * parameters.get_batches_per_group();
-}
-
 // The sums over kBlockBits COTs with the coefficients x^j.
 CheckSums sum_masks(const Block* cots) {
   CheckSums sums;
@@ -36,6 +30,12 @@ CheckSums sum_masks(const Block* cots) {
 constexpr size_t kLeavesPerStepSum = 16;
 
 }  // namespace
+
+size_t get_batches_per_iteration(const Parameters& parameters) {
+  const size_t group_count = parameters.max_segment_count * parameters.groups_per_segment;
+  TWINFER_CHECK(group_count > parameters.get_base_group_count());
+  return (group_count - parameters.get_base_group_count()) * parameters.get_batches_per_group();
+}
 
 std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batch_count) {
   std::vector<size_t> segment_counts;

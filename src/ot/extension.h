@@ -42,6 +42,8 @@ struct PadSink {
   std::function<size_t(size_t batch_index)> get_word_count = [](size_t) { return size_t{1}; };
 };
 
+// Of an iteration that is not shortened.
+size_t get_batches_per_iteration(const Parameters& parameters);
 // The segments of each iteration of an extension to `batch_count` batches. There is at least one iteration, and only
 // the last can be shortened. Each refills the whole base.
 std::vector<size_t> get_segment_counts(const Parameters& parameters, size_t batch_count);

@@ -310,7 +310,9 @@ class Engine::State {
     if (!selection->is_urgent && !pacing_timer_.check_or_schedule(pacer_.get_next_time(transfers))) {
       return false;
     }
-    pacer_.record_transmission(loop_.get_time(), send_next_fragment(TrafficClass::kBackground, *selection->flow));
+    const size_t byte_count = send_next_fragment(TrafficClass::kBackground, *selection->flow);
+    pacer_.record_transmission(loop_.get_time(), byte_count);
+    scheduler_.record_background_send(*selection, byte_count);
     return true;
   }
 
@@ -542,9 +544,9 @@ Status Engine::start_batch(BatchId id, uint64_t priority, std::vector<ScanInput>
 }
 
 Status Engine::start_job(const JobId& id, protocol::Role role, std::shared_ptr<Job> job, TimePoint due_time,
-                         Callback<void(Status)> on_done) {
+                         Callback<void(Status)> on_done, bool is_preemptible) {
   TileGraph graph = create_job_graph(job->get_description(), state_->options_, role);
-  TWINFER_RETURN_IF_ERROR(state_->jobs_.start_job(id, std::move(graph), std::move(job), due_time, std::move(on_done)));
+  TWINFER_RETURN_IF_ERROR(state_->jobs_.start_job(id, std::move(graph), std::move(job), due_time, is_preemptible, std::move(on_done)));
   state_->dispatch_work();
   return {};
 }

@@ -142,9 +142,9 @@ class Engine {
   // The job runs once the partner has started it too, after all tasks of scans and weight masks, and its frames are
   // paced to end at the earlier of both parties' `due_time`. It cannot be cancelled. The engine drops `job` before it
   // calls `on_done`. A task's error goes to `on_done`, and is fatal like that of receive_frame(). Fails if `id` is in
-  // use.
+  // use. A preemptible job gets what the other background flows leave, and at least the share of kPreemptionRatio.
   Status start_job(const JobId& id, protocol::Role role, std::shared_ptr<Job> job, TimePoint due_time,
-                   Callback<void(Status)> on_done);
+                   Callback<void(Status)> on_done, bool is_preemptible = false);
   // Does nothing unless the job is running and `due_time` is earlier than its own.
   void advance_job_due_time(const JobId& id, TimePoint due_time);
 

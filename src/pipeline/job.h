@@ -16,6 +16,9 @@ namespace twinfer::pipeline {
 
 using JobTaskIndex = uint32_t;
 
+// Preemptible work keeps one part of the supply for this many of the other work, so that it ends under any load.
+inline constexpr int kPreemptionRatio = 7;
+
 // One call of Job::run_task() at each role. It should take about 1 ms. The link and the scans' tasks preempt it only
 // where it calls yield_to_urgent_tasks().
 struct JobTask {

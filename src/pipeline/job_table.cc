@@ -9,7 +9,7 @@ constexpr size_t kMaxUnstartedJobCount = 4096;
 }  // namespace
 
 Status JobTable::start_job(const JobId& id, TileGraph graph, std::shared_ptr<Job> job, TimePoint due_time,
-                           Callback<void(Status)> on_done) {
+                           bool is_preemptible, Callback<void(Status)> on_done) {
   const auto [entry, is_new] = jobs_.try_emplace(id, id, std::move(graph));
   if (!is_new) {
     return make_error(ErrorCode::kFailedPrecondition, "the job for the {} is already running", format_flow_id(id));
@@ -17,6 +17,7 @@ Status JobTable::start_job(const JobId& id, TileGraph graph, std::shared_ptr<Job
   RunningJob& running = entry->second;
   running.flow.job = std::move(job);
   running.flow.due_time = due_time;
+  running.flow.is_preemptible = is_preemptible;
   running.on_done = std::move(on_done);
   follow_previous_job(id, running);
   scheduler_.add_job(running.flow);

@@ -17,7 +17,7 @@ class JobTable {
 
   // These two implement their namesakes in Engine.
   Status start_job(const JobId& id, TileGraph graph, std::shared_ptr<Job> job, TimePoint due_time,
-                   Callback<void(Status)> on_done);
+                   bool is_preemptible, Callback<void(Status)> on_done);
   void advance_due_time(const JobId& id, TimePoint due_time);
 
   // For a kReady or kDueTime frame, which is untrusted.

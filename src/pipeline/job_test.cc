@@ -331,6 +331,41 @@ TEST(JobTest, LargeMessagesOfAComputeBoundJobFollowTheTasksOfAnEarlierJob) {
   EXPECT_EQ(scheduler.select_job_task(TimePoint::max())->flow, &flows.front());
 }
 
+TEST(JobTest, AnOverduePreemptibleJobGetsOnlyItsMinimumShareOfTheTasksAndTheBytes) {
+  constexpr int kSelectionCount = 10 * (kPreemptionRatio + 1);
+  Scheduler scheduler(true);
+  std::deque<ScheduledFlow> flows;
+  JobDescription description{.stage_names = {"transfer"}};
+  for (JobTaskIndex index = 0; index < 2 * kSelectionCount; ++index) {
+    description.add_task(index < kSelectionCount ? JobTask{.message_bytes = {64, 64}}
+                                                 : JobTask{.received_task = index - kSelectionCount});
+  }
+  for (const bool is_preemptible : {true, false}) {
+    ScheduledFlow& flow =
+        flows.emplace_back(kJobId, std::make_shared<TileGraph>(create_job_graph(description, {}, protocol::kRole0)));
+    flow.job = std::make_shared<CheckingJob>(description, protocol::kRole0);
+    flow.due_time = TimePoint(is_preemptible ? 1s : 2s);
+    flow.is_preemptible = is_preemptible;
+    flow.progress.signal_event(flow.graph->start_node);
+    scheduler.add_job(flow);
+  }
+  int task_count = 0;
+  int send_count = 0;
+  for (int index = 0; index < kSelectionCount; ++index) {
+    const Scheduler::Selection task = *scheduler.select_job_task(TimePoint::max());
+    task.flow->progress.take_task(*task.node);
+    task.flow->progress.complete_task(*task.node, {});
+    task_count += task.flow->is_preemptible ? 1 : 0;
+  }
+  for (int index = 0; index < kSelectionCount; ++index) {
+    const Scheduler::Selection send = *scheduler.select_background_send();
+    scheduler.record_background_send(send, 64);
+    send_count += send.flow->is_preemptible ? 1 : 0;
+  }
+  EXPECT_EQ(task_count, 10);
+  EXPECT_EQ(send_count, 10);
+}
+
 TEST(JobTest, TheTestRunnerRespectsTheDependenciesInEveryOrder) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     CheckingJob first(generate_description(seed, 100), protocol::kRole0);

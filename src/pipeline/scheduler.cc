@@ -5,6 +5,8 @@
 namespace twinfer::pipeline {
 namespace {
 
+using Selection = Scheduler::Selection;
+
 // A node that is off the critical path becomes urgent this many flights before its scan needs it.
 constexpr uint32_t kLookaheadFlightCount = 3;
 // Weight masks get at least 1 part in (1 + kScanPartsPerWeightPart).
@@ -14,6 +16,48 @@ void advance_scan(ScheduledFlow& scan, uint32_t flight_depth) {
   for (ScheduledFlow* flow : {&scan, scan.weight_mask}) {
     flow->urgent_depth_limit = std::max(flow->urgent_depth_limit, flight_depth + kLookaheadFlightCount + 1);
   }
+}
+
+std::optional<Selection> select_task_among(std::span<ScheduledFlow* const> flows, TimePoint max_due_time) {
+  std::optional<Selection> first;
+  for (ScheduledFlow* flow : flows) {
+    if (!flow->job || flow->due_time > max_due_time) {
+      continue;
+    }
+    const TileNode* node = flow->progress.peek_task();
+    if (!flow->job->get_description().is_compute_bound) {
+      if (const TileNode* writer = flow->progress.peek_writing_task();
+          writer != nullptr && flow->has_large_message(*writer)) {
+        return Selection{flow, writer};
+      }
+      // Its credit lets the partner write.
+      if (node != nullptr && node->incoming_message != kNoMessage &&
+          flow->graph->incoming.messages[node->incoming_message].byte_count >= kLargeMessageBytes) {
+        return Selection{flow, node};
+      }
+    }
+    if (node != nullptr && !first) {
+      first = Selection{flow, node};
+    }
+  }
+  return first;
+}
+
+std::optional<Selection> select_send_among(std::span<ScheduledFlow* const> flows) {
+  std::optional<Selection> best;
+  for (ScheduledFlow* flow : flows) {
+    const TileNode* node = flow->progress.peek_send();
+    if (node == nullptr) {
+      continue;
+    }
+    if (flow->is_weight_mask() && flow->progress.is_partner_ahead()) {
+      return Selection{flow, node, true};
+    }
+    if (!best || (flow->job && !flow->has_large_message(*node) && best->flow->has_large_message(*best->node))) {
+      best = Selection{flow, node};
+    }
+  }
+  return best;
 }
 
 }  // namespace
@@ -56,7 +100,7 @@ void Scheduler::remove_flow(ScheduledFlow& flow) {
 void Scheduler::update_order() {
   std::ranges::stable_sort(flows_, {},
                            [](const ScheduledFlow* flow) { return std::pair(flow->priority, flow->is_weight_mask()); });
-  std::ranges::stable_sort(background_flows_, {}, &ScheduledFlow::due_time);
+  std::ranges::stable_sort(background_flows_, {}, [](const ScheduledFlow* flow) { return std::pair(flow->is_preemptible, flow->due_time); });
   has_weight_mask_ = std::ranges::any_of(flows_, &ScheduledFlow::is_weight_mask);
   first_batch_ = BatchId{UINT64_MAX};
   for (const ScheduledFlow* flow : flows_) {
@@ -132,46 +176,34 @@ std::optional<Scheduler::Selection> Scheduler::select_foreground_send(size_t max
   return select_node(peek_send, get_byte_count, false, weight_byte_deficit_);
 }
 
-std::optional<Scheduler::Selection> Scheduler::select_job_task(TimePoint max_due_time) const {
-  std::optional<Selection> first;
-  for (ScheduledFlow* flow : background_flows_) {
-    if (!flow->job || flow->due_time > max_due_time) {
-      continue;
-    }
-    const TileNode* node = flow->progress.peek_task();
-    if (!flow->job->get_description().is_compute_bound) {
-      if (const TileNode* writer = flow->progress.peek_writing_task();
-          writer != nullptr && flow->has_large_message(*writer)) {
-        return Selection{flow, writer};
-      }
-      // Its credit lets the partner write.
-      if (node != nullptr && node->incoming_message != kNoMessage &&
-          flow->graph->incoming.messages[node->incoming_message].byte_count >= kLargeMessageBytes) {
-        return Selection{flow, node};
-      }
-    }
-    if (node != nullptr && !first) {
-      first = Selection{flow, node};
-    }
+template <typename Select>
+std::optional<Scheduler::Selection> Scheduler::select_background_node(Select select_among,
+                                                                      int64_t preemptible_deficit) const {
+  const auto first_preemptible = std::ranges::find_if(background_flows_, &ScheduledFlow::is_preemptible);
+  std::optional<Selection> preferred = select_among({background_flows_.begin(), first_preemptible});
+  std::optional<Selection> preemptible = select_among({first_preemptible, background_flows_.end()});
+  if (!preferred || !preemptible) {
+    return preferred ? preferred : preemptible;
   }
-  return first;
+  preferred->deficit_change = 1;
+  preemptible->deficit_change = -kPreemptionRatio;
+  return preemptible_deficit > 0 ? preemptible : preferred;
+}
+
+std::optional<Scheduler::Selection> Scheduler::select_job_task(TimePoint max_due_time) {
+  const auto selection = select_background_node(
+      [=](std::span<ScheduledFlow* const> flows) { return select_task_among(flows, max_due_time); },
+      preemptible_task_deficit_);
+  preemptible_task_deficit_ += selection ? selection->deficit_change : 0;
+  return selection;
 }
 
 std::optional<Scheduler::Selection> Scheduler::select_background_send() const {
-  std::optional<Selection> best;
-  for (ScheduledFlow* flow : background_flows_) {
-    const TileNode* node = flow->progress.peek_send();
-    if (node == nullptr) {
-      continue;
-    }
-    if (flow->is_weight_mask() && flow->progress.is_partner_ahead()) {
-      return Selection{flow, node, true};
-    }
-    if (!best || (flow->job && !flow->has_large_message(*node) && best->flow->has_large_message(*best->node))) {
-      best = Selection{flow, node};
-    }
-  }
-  return best;
+  return select_background_node(&select_send_among, preemptible_byte_deficit_);
+}
+
+void Scheduler::record_background_send(const Selection& selection, size_t byte_count) {
+  preemptible_byte_deficit_ += selection.deficit_change * static_cast<int64_t>(byte_count);
 }
 
 }  // namespace twinfer::pipeline

@@ -40,16 +40,20 @@ struct ScheduledFlow {
   // A node is urgent if its due depth is below this. A weight mask has the largest value of its scans.
   uint32_t urgent_depth_limit = 0;
   TimePoint due_time;  // Of a background flow's last frame.
+  bool is_preemptible = false;  // Of a job.
 };
 
 // Urgent nodes go first, then the others; within each class, the flow with the lowest priority. Weight masks that have
-// a ready node get a minimum share of the tasks and of the foreground bytes. Jobs are ordered apart, by due time.
+// a ready node get a minimum share of the tasks and of the foreground bytes. Jobs are ordered apart, by due time,
+// and preemptible ones get only a minimum share while another background flow has a ready node.
 class Scheduler {
  public:
   struct Selection {
     ScheduledFlow* flow = nullptr;
     const TileNode* node = nullptr;
     bool is_urgent = false;
+    // The change of the preemptible jobs' deficit per task or byte. 0 unless they compete with another flow.
+    int64_t deficit_change = 0;
   };
 
   explicit Scheduler(bool interleaving) : interleaving_(interleaving) {}
@@ -68,16 +72,20 @@ class Scheduler {
   // Jobs need the cores and the link in different ratios. So that neither waits for the other, the workers prefer a
   // task that writes or consumes a large message, and the link prefers a job's small message. Otherwise the earliest
   // due time goes first.
-  std::optional<Selection> select_job_task(TimePoint max_due_time) const;
+  std::optional<Selection> select_job_task(TimePoint max_due_time);
   // The selection is urgent if it is F of a mask of which the partner has sent more.
   std::optional<Selection> select_background_send() const;
+  // The selection's flow may have been destroyed.
+  void record_background_send(const Selection& selection, size_t byte_count);
   bool has_scan() const { return !std::ranges::all_of(flows_, &ScheduledFlow::is_weight_mask); }
-  // By due time, then in the order of addition.
+  // Preemptible jobs last, by due time, then in the order of addition.
   std::span<ScheduledFlow* const> get_background_flows() const { return background_flows_; }
 
  private:
   template <typename Peek, typename Cost>
   std::optional<Selection> select_node(Peek peek_node, Cost get_cost, bool requires_urgent, int64_t& weight_deficit);
+  template <typename Select>
+  std::optional<Selection> select_background_node(Select select_among, int64_t preemptible_deficit) const;
   void update_order();
 
   bool interleaving_;
@@ -87,6 +95,8 @@ class Scheduler {
   BatchId first_batch_{};
   int64_t weight_task_deficit_ = 0;
   int64_t weight_byte_deficit_ = 0;
+  int64_t preemptible_task_deficit_ = 0;
+  int64_t preemptible_byte_deficit_ = 0;
 };
 
 }  // namespace twinfer::pipeline

@@ -2,6 +2,7 @@
 // Both servers of a pair make the same calls in the same order, each with its own seeds.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,6 +26,11 @@ struct BundleOrder {
   std::string dealer_name;
   // The time over which the source may spread its traffic. The leader's value applies.
   Duration pacing_duration{};
+  // Only without dealers. The other orders pass this one in the OT stream, on the workers and on the link.
+  bool is_preemptible = false;
+  // Set only at the leader, for a preemptible order with pads. It must make the follower call add_pad_part(), in
+  // sequence with the orders.
+  std::function<void(size_t iteration_count)> announce_pad_part;
 };
 
 // Used on the server's event loop.
@@ -37,6 +43,8 @@ class BundleSource {
   virtual size_t get_memory_bytes() const = 0;
   // The few dealers that this pair draws on, of both regions where possible.
   virtual std::vector<DealerInfo> get_dealers() const = 0;
+  // The same for a preemptible order, which counts against no limit of the other orders.
+  virtual std::vector<DealerInfo> get_preemptible_dealers() const { return {}; }
   // Why the dealers do not meet the demand.
   virtual std::string explain_shortage() const = 0;
   // If false, an order or a mask's preparation runs to its end and holds its memory meanwhile, and a failure of either
@@ -61,6 +69,10 @@ class BundleSource {
   virtual Status request_triples(const WeightMask& /*mask*/, const BundleOrder& order, Task /*on_done*/) {
     return make_error(ErrorCode::kProtocolViolation, "a dealer cannot supply only the triples of bundle {}",
                       order.bundle_id.to_hex());
+  }
+  // Appends the next `iteration_count` iterations of a preemptible order's pads to the follower's OT stream.
+  virtual Status add_pad_part(BundleId bundle_id, size_t /*iteration_count*/) {
+    return make_error(ErrorCode::kProtocolViolation, "bundle {} of a dealer has no pads", bundle_id.to_hex());
   }
   // Moves the end of an order's pacing, also for the partner's half.
   virtual void advance_due_time(const BundleOrder& order, TimePoint due_time) = 0;

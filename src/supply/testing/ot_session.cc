@@ -19,13 +19,25 @@ OtSession::OtSession(pipeline::testing::EnginePair& engines, const ot::Parameter
   TWINFER_CHECK(engines.run_until([this] { return streams_[0]->is_bootstrapped() && streams_[1]->is_bootstrapped(); }));
 }
 
-Drafts OtSession::request_pads(protocol::Role leader_role) {
-  const BundleId id = BundleId::generate(random_);
+Drafts OtSession::request_pads(protocol::Role leader_role, bool is_preemptible) {
+  BundleOrder order{.bundle_id = BundleId::generate(random_), .is_preemptible = is_preemptible};
   Drafts drafts;
-  for (const protocol::Role role : protocol::kRoles) {
-    const size_t index = role ^ leader_role;
+  // The follower has the order before the leader announces a part.
+  for (const size_t index : {1, 0}) {
+    const protocol::Role role = index ^ leader_role;
+    if (index == 0 && is_preemptible) {
+      order.announce_pad_part = [this, id = order.bundle_id](size_t iteration_count) {
+        ++part_count_;
+        TWINFER_CHECK(streams_[1]->add_pad_part(id, iteration_count).is_ok());
+      };
+    }
     drafts[role] = std::make_shared<protocol::BundleDraft>(engines_.get_plan().pair_bundle, role);
-    streams_[index]->request_pads(id, plan_, drafts[role], {}, [this, index] { ++counts_[index].checked_count; });
+    streams_[index]->request_pads(order, plan_, drafts[role], {}, [this, index, request_index = request_count_] {
+      ++counts_[index].checked_count;
+      if (index == 0) {
+        completion_order_.push_back(request_index);
+      }
+    });
   }
   ++request_count_;
   return drafts;

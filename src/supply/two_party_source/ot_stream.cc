@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 namespace twinfer::supply {
 
 OtStream::OtStream(OtStreamContext context) : context_(std::move(context)) {
@@ -11,8 +13,8 @@ OtStream::OtStream(OtStreamContext context) : context_(std::move(context)) {
     run_job({pipeline::JobKind::kOtBootstrap, context_.session_id.bytes}, get_party_index(context_.party), job, {},
             [this, &job = *job] {
               bases_ = std::make_shared<OtBases>(job.take_bases());
-              for (auto request = requests_.begin(); request != requests_.end(); ++request) {
-                start_pad_job(request);
+              for (auto part = parts_.begin(); part != parts_.end(); ++part) {
+                start_pad_job(part);
               }
             });
   }));
@@ -20,23 +22,77 @@ OtStream::OtStream(OtStreamContext context) : context_(std::move(context)) {
 
 OtStream::~OtStream() { report_failed_check(); }
 
-void OtStream::request_pads(BundleId bundle_id, std::shared_ptr<const PadPlan> plan,
+void OtStream::request_pads(const BundleOrder& order, std::shared_ptr<const PadPlan> plan,
                             std::shared_ptr<protocol::BundleDraft> draft, TimePoint due_time, Task on_checked) {
-  requests_.push_back({bundle_id, std::move(plan), std::move(draft), due_time, std::move(on_checked)});
-  advance_due_time(bundle_id, due_time);
+  const size_t iteration_count = plan->get_iteration_count();
+  const auto request = requests_.insert(requests_.end(), {order, BundlePads(std::move(plan), std::move(draft)),
+                                                          iteration_count, due_time, std::move(on_checked)});
+  if (!order.is_preemptible) {
+    part_iteration_count_ = iteration_count;
+    ++passing_request_count_;
+    append_part(request, iteration_count);
+  }
+  schedule_parts();
+}
+
+Status OtStream::add_pad_part(BundleId bundle_id, size_t iteration_count) {
+  const auto request = find_request(bundle_id);
+  const size_t remaining_count = request == requests_.end() ? 0 : request->remaining_iteration_count;
+  if (iteration_count == 0 || iteration_count > remaining_count) {
+    return make_error(ErrorCode::kProtocolViolation,
+                      "a part of the pads of bundle {} has iteration_count {}, and {} iterations remain",
+                      bundle_id.to_hex(), iteration_count, remaining_count);
+  }
+  append_part(request, iteration_count);
+  return {};
+}
+
+std::list<OtStream::Request>::iterator OtStream::find_request(BundleId bundle_id) {
+  return std::ranges::find(requests_, bundle_id, [](const Request& request) { return request.order.bundle_id; });
+}
+
+void OtStream::append_part(std::list<Request>::iterator request, size_t iteration_count) {
+  request->remaining_iteration_count -= iteration_count;
+  // The subjects of a bundle's parts differ, and that of the last is the bundle's id.
+  auto subject = std::bit_cast<std::array<uint64_t, 2>>(request->order.bundle_id.bytes);
+  subject[0] ^= request->remaining_iteration_count;
+  const pipeline::JobId job_id{pipeline::JobKind::kPads, std::bit_cast<decltype(job_id.subject)>(subject)};
+  const auto part = parts_.insert(parts_.end(), {request, job_id, iteration_count, request->due_time});
+  advance_due_time(request->order.bundle_id, request->due_time);
   if (is_bootstrapped()) {
-    start_pad_job(std::prev(requests_.end()));
+    start_pad_job(part);
+  }
+}
+
+void OtStream::schedule_parts() {
+  const auto is_preemptible = [](const Part& part) { return part.request->order.is_preemptible; };
+  const auto is_urgent = [&](const Part& part) {
+    return !is_preemptible(part) && part.due_time <= context_.loop.get_time();
+  };
+  for (auto request = requests_.begin(); request != requests_.end(); ++request) {
+    while (request->order.announce_pad_part && request->remaining_iteration_count > 0) {
+      if (std::cmp_greater_equal(std::ranges::count_if(parts_, is_preemptible), context_.max_open_part_count) ||
+          (passing_request_count_ < pipeline::kPreemptionRatio && std::ranges::any_of(parts_, is_urgent))) {
+        return;
+      }
+      const size_t iteration_count = std::min(part_iteration_count_, request->remaining_iteration_count);
+      passing_request_count_ = 0;
+      request->order.announce_pad_part(iteration_count);
+      append_part(request, iteration_count);
+    }
   }
 }
 
 void OtStream::advance_due_time(BundleId bundle_id, TimePoint due_time) {
-  const auto last = std::ranges::find(requests_, bundle_id, &Request::bundle_id);
-  if (last == requests_.end()) {
+  const auto request = find_request(bundle_id);
+  if (request == requests_.end()) {
     return;
   }
-  for (auto request = requests_.begin(); request != std::next(last); ++request) {
-    request->due_time = std::min(request->due_time, due_time);
-    context_.engine.advance_job_due_time({pipeline::JobKind::kPads, request->bundle_id.bytes}, due_time);
+  request->due_time = std::min(request->due_time, due_time);
+  for (auto part = std::find_if(parts_.rbegin(), parts_.rend(), [&](const Part& last) { return last.request == request; });
+       part != parts_.rend(); ++part) {
+    part->due_time = std::min(part->due_time, due_time);
+    context_.engine.advance_job_due_time(part->job_id, due_time);
   }
 }
 
@@ -67,12 +123,18 @@ void OtStream::run_job(const pipeline::JobId& id, protocol::Role role, std::shar
   }
 }
 
-void OtStream::start_pad_job(std::list<Request>::iterator request) {
-  run_job({pipeline::JobKind::kPads, request->bundle_id.bytes}, request->draft->get_role(),
-          create_pad_job(request->plan, bases_, request->draft, context_.random), request->due_time, [this, request] {
-            Task on_checked = std::move(request->on_checked);
-            requests_.erase(request);
-            on_checked();
+void OtStream::start_pad_job(std::list<Part>::iterator part) {
+  BundlePads& pads = part->request->pads;
+  run_job(part->job_id, pads.get_role(), pads.create_next_job(part->iteration_count, bases_, context_.random),
+          part->due_time, [this, part] {
+            const auto request = part->request;
+            parts_.erase(part);
+            schedule_parts();
+            if (request->remaining_iteration_count == 0 && std::ranges::count(parts_, request, &Part::request) == 0) {
+              Task on_checked = std::move(request->on_checked);
+              requests_.erase(request);
+              on_checked();
+            }
           });
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/testing/error_matcher.h"
 #include "model/testing/test_models.h"
 #include "ot/testing/parameters.h"
 #include "pipeline/testing/frame_edit.h"
@@ -12,9 +13,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Its pads take more iterations than the parts that may be open.
+constexpr uint32_t kLargeImageSize = 96;
+
 struct StreamPair {
-  explicit StreamPair(const pipeline::testing::LinkOptions& link, uint64_t seed = 0)
-      : engines(model, {.link = link, .seed = seed, .mode = protocol::Mode::kPair}), random(seed) {}
+  explicit StreamPair(const pipeline::testing::LinkOptions& link, uint64_t seed = 0, uint32_t image_size = 16)
+      : model(model::testing::build_residual_model(1, image_size)), engines(model, {.link = link, .seed = seed, .mode = protocol::Mode::kPair}), random(seed) {}
 
   void request_bundles(size_t bundle_count) {
     for (size_t index = 0; index < bundle_count; ++index) {
@@ -22,7 +26,7 @@ struct StreamPair {
     }
   }
 
-  const model::CompiledModel model = model::testing::build_residual_model(1, 16);
+  const model::CompiledModel model;
   pipeline::testing::EnginePair engines;
   twinfer::testing::SeededRandom random;
   testing::OtSession session{engines, ot::testing::get_test_parameters(), random};
@@ -37,9 +41,48 @@ TEST(OtStreamTest, NoFlightSeparatesConsecutiveBundles) {
   EXPECT_LT(pair.engines.get_loop().get_time() - start_time, 6 * 15ms);
 }
 
-// The later bundles come from a base that the failed check covers.
+TEST(OtStreamTest, LaterBundlesPassAPreemptibleOne) {
+  StreamPair pair({.delay = 15ms}, 0, kLargeImageSize);
+  pair.session.request_pads(protocol::kRole0, /*is_preemptible=*/true);
+  pair.request_bundles(3);
+  pair.session.wait_for_pads();
+  EXPECT_THAT(pair.session.get_completion_order(), ::testing::ElementsAre(1, 2, 3, 0));
+}
+
+TEST(OtStreamTest, APreemptibleBundleEndsBesideAnEndlessSequenceOfOthers) {
+  StreamPair pair({.delay = 15ms}, 0, kLargeImageSize);
+  pair.session.request_pads(protocol::kRole0, /*is_preemptible=*/true);
+  pair.request_bundles(2);
+  for (int index = 0; index < 2 * pipeline::kPreemptionRatio; ++index) {
+    pair.request_bundles(1);
+    pair.session.wait_for_pads(/*max_incomplete_count=*/3);
+  }
+  EXPECT_THAT(pair.session.get_completion_order(), ::testing::Contains(0));
+}
+
+TEST(OtStreamTest, TheFollowerRefusesAPartOutsideTheRemainingIterations) {
+  StreamPair pair({});
+  OtStream& follower = pair.session.get_stream(1);
+  const auto plan = std::make_shared<PadPlan>(pair.session.get_plan());
+  const size_t iteration_count = plan->get_iteration_count();
+  const BundleId parted_id = BundleId::generate(pair.random);
+  const BundleId whole_id = BundleId::generate(pair.random);
+  const auto is_refusal = IsError(ErrorCode::kProtocolViolation, "iterations remain");
+  EXPECT_THAT(follower.add_pad_part(parted_id, 1), is_refusal);
+  for (const BundleId id : {parted_id, whole_id}) {
+    follower.request_pads({.bundle_id = id, .is_preemptible = id == parted_id}, plan,
+                          std::make_shared<protocol::BundleDraft>(pair.engines.get_plan().pair_bundle, 0), {}, [] {});
+  }
+  EXPECT_THAT(follower.add_pad_part(whole_id, 1), is_refusal);
+  EXPECT_THAT(follower.add_pad_part(parted_id, 0), is_refusal);
+  EXPECT_THAT(follower.add_pad_part(parted_id, iteration_count + 1), is_refusal);
+  EXPECT_TRUE(follower.add_pad_part(parted_id, iteration_count).is_ok());
+  EXPECT_THAT(follower.add_pad_part(parted_id, 1), is_refusal);
+}
+
+// The later bundles and parts come from a base that the failed check covers.
 TEST(OtStreamTest, AFailedCheckCountsOnceAndNoLaterBundlePasses) {
-  for (uint64_t seed = 0; seed < 8; ++seed) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
     StreamPair pair({.delay = 1ms, .jitter = 20ms, .allows_refused_frames = true}, seed);
     const std::vector<std::string>& stage_names = pair.session.get_plan().description.stage_names;
@@ -54,6 +97,9 @@ TEST(OtStreamTest, AFailedCheckCountsOnceAndNoLaterBundlePasses) {
         pipeline::testing::edit_frame_payload(edited.header, edited.payload, [&] { edited.payload[0] ^= 1; });
       }
     });
+    if (seed >= 8) {
+      pair.session.request_pads(protocol::kRole0, /*is_preemptible=*/true);
+    }
     pair.request_bundles(4);
     bool has_waited = false;
     pair.engines.get_loop().post_after(10s, [&] { has_waited = true; });

@@ -39,8 +39,7 @@ pipeline::JobDescription describe_pad_job(const PadPlan& plan) {
   // The last task of each chain, or none.
   std::vector<JobTaskIndex> all_written;
   std::vector<JobTaskIndex> all_read;
-  for (size_t iteration_index = 0;
-       iteration_index < std::max(plan.segment_counts[0].size(), plan.segment_counts[1].size()); ++iteration_index) {
+  for (size_t iteration_index = 0; iteration_index < plan.get_iteration_count(); ++iteration_index) {
     const ByRole<size_t> counts = {get_segment_count(plan, 0, iteration_index),
                                    get_segment_count(plan, 1, iteration_index)};
     const auto first_unit = static_cast<uint32_t>(iteration_index * plan.parameters.max_segment_count);

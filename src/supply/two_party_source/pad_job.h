@@ -1,4 +1,4 @@
-// One bundle's random OTs: ot/extension.h in both directions. See docs/internals/generation.md.
+// The random OTs of one bundle, or of a part: ot/extension.h in both directions. See docs/internals/generation.md.
 #pragma once
 
 #include <memory>
@@ -18,6 +18,8 @@ struct PadPlan {
 
   // The memory of a running job, without the session's OtBases, the bundle and the engine's state.
   size_t get_working_bytes(size_t worker_count) const;
+  // Of the direction with more.
+  size_t get_iteration_count() const { return std::max(segment_counts[0].size(), segment_counts[1].size()); }
 
   const ot::Parameters& parameters;
   // Both by the role of the direction's sender.

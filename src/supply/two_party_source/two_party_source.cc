@@ -21,9 +21,9 @@ constexpr size_t kMaxOrdersPerRole = 8;
 constexpr size_t kWorkersPerFurtherOrder = 3;
 // Bundles of this size per worker keep it busy during their flights, so further orders would only take memory.
 constexpr size_t kOpenBundleBytesPerWorker = size_t{96} << 20;
-// The follower may still run the last jobs of orders that the leader has finished, and triples have orders of their
-// own.
-constexpr size_t kMaxOrderCount = 3 * kDealerNames.size() * kMaxOrdersPerRole;
+// The follower may still run the last jobs of orders that the leader has finished, and triples and preemptible
+// orders have limits of their own.
+constexpr size_t kMaxOrderCount = 5 * kDealerNames.size() * kMaxOrdersPerRole;
 
 class TwoPartySource final : public BundleSource {
  public:
@@ -37,6 +37,7 @@ class TwoPartySource final : public BundleSource {
                     .parameters = *context_.parameters.ot,
                     .party = context_.party,
                     .session_id = context_.session_id,
+                    .max_open_part_count = std::max<size_t>(get_max_orders_per_role(context_.common_worker_count), 2),
                     .on_failure = [this](const Error& error) { context_.on_failure(error); },
                     .on_failed_check = std::move(context_.on_failed_check)}) {}
 
@@ -44,24 +45,8 @@ class TwoPartySource final : public BundleSource {
     return ot_stream_.is_bootstrapped() ? Status() : make_error(ErrorCode::kUnavailable, "the session is starting");
   }
   size_t get_memory_bytes() const override { return memory_bytes_; }
-  std::vector<DealerInfo> get_dealers() const override {
-    protocol::ByRole<size_t> open_counts{};
-    size_t open_bytes = 0;
-    for (const Order& order : orders_) {
-      if (order.has_pads()) {
-        ++open_counts[order.draft->get_role()];
-        open_bytes += order.bundle_bytes;
-      }
-    }
-    const size_t max_count = open_bytes < context_.common_worker_count * kOpenBundleBytesPerWorker
-                                 ? get_max_orders_per_role(context_.common_worker_count)
-                                 : 1;
-    std::vector<DealerInfo> dealers;
-    for (const Party party : {Party::kLeader, Party::kFollower}) {
-      dealers.push_back({kDealerNames[get_party_index(party)], party, open_counts[get_role(party)] < max_count});
-    }
-    return dealers;
-  }
+  std::vector<DealerInfo> get_dealers() const override { return list_dealers(/*is_preemptible=*/false); }
+  std::vector<DealerInfo> get_preemptible_dealers() const override { return list_dealers(/*is_preemptible=*/true); }
   std::string explain_shortage() const override { return "the pair generates less than the demand"; }
   bool can_abort_work() const override { return false; }
 
@@ -93,7 +78,7 @@ class TwoPartySource final : public BundleSource {
     const auto job = std::make_shared<DigestJob>(weight_mask.model->generation->triples, public_seed, weight_mask.seed,
                                                  context_.random, weight_mask.model->served->party_model);
     run_job({JobKind::kDigests, weight_mask.id.bytes}, get_party_index(context_.party), job,
-            context_.loop.get_time() + pacing_duration, [mask, job] {
+            context_.loop.get_time() + pacing_duration, /*is_preemptible=*/false, [mask, job] {
               mask->digests = job->get_mask();
               for (Task& callback : std::exchange(mask->callbacks, {})) {
                 callback();
@@ -118,7 +103,7 @@ class TwoPartySource final : public BundleSource {
     added->on_done = std::move(on_done);
     added->pads = Progress::kRunning;
     added->draft->allocate_pads();
-    ot_stream_.request_pads(added->id, added->plan->pads, added->draft, added->due_time, [this, added] {
+    ot_stream_.request_pads(order, added->plan->pads, added->draft, added->due_time, [this, added] {
       added->pads = Progress::kComplete;
       start_ready_jobs();
     });
@@ -134,6 +119,9 @@ class TwoPartySource final : public BundleSource {
     added->on_triples = std::move(on_done);
     start_ready_jobs();
     return {};
+  }
+  Status add_pad_part(BundleId bundle_id, size_t iteration_count) override {
+    return ot_stream_.add_pad_part(bundle_id, iteration_count);
   }
   void advance_due_time(const BundleOrder& order, TimePoint due_time) override {
     const auto entry = std::ranges::find(orders_, order.bundle_id, &Order::id);
@@ -171,6 +159,7 @@ class TwoPartySource final : public BundleSource {
     std::shared_ptr<const Mask> mask;
     std::shared_ptr<protocol::BundleDraft> draft;
     TimePoint due_time;
+    bool is_preemptible = false;
     Callback<void(Result<protocol::BundleHalf>)> on_done;
     Task on_triples;                     // Of an order without pads.
     Progress pads = Progress::kWaiting;  // It stays so in an order of triples.
@@ -186,6 +175,25 @@ class TwoPartySource final : public BundleSource {
 
   protocol::Role get_role(Party role_1_party) const {
     return role_1_party == context_.party ? protocol::kRole1 : protocol::kRole0;
+  }
+
+  std::vector<DealerInfo> list_dealers(bool is_preemptible) const {
+    protocol::ByRole<size_t> open_counts{};
+    size_t open_bytes = 0;
+    for (const Order& order : orders_) {
+      if (order.has_pads() && order.is_preemptible == is_preemptible) {
+        ++open_counts[order.draft->get_role()];
+        open_bytes += order.bundle_bytes;
+      }
+    }
+    const size_t max_count = open_bytes < context_.common_worker_count * kOpenBundleBytesPerWorker
+                                 ? get_max_orders_per_role(context_.common_worker_count)
+                                 : 1;
+    std::vector<DealerInfo> dealers;
+    for (const Party party : {Party::kLeader, Party::kFollower}) {
+      dealers.push_back({kDealerNames[get_party_index(party)], party, open_counts[get_role(party)] < max_count});
+    }
+    return dealers;
   }
 
   // The order takes the bundle's stored triples, if it has any.
@@ -218,6 +226,7 @@ class TwoPartySource final : public BundleSource {
                                                     : std::make_shared<protocol::BundleDraft>(
                                                           plan->layout, role, protocol::BundleDraft::Pads::kDeferred),
                                        .due_time = context_.loop.get_time() + order.pacing_duration,
+                                       .is_preemptible = order.is_preemptible,
                                        .triples = stored ? Progress::kComplete : Progress::kWaiting});
   }
 
@@ -228,7 +237,7 @@ class TwoPartySource final : public BundleSource {
 
   // Calls `on_success`, and then starts the jobs that have waited for this one.
   void run_job(const JobId& id, protocol::Role role, const std::shared_ptr<pipeline::Job>& job, TimePoint due_time,
-               Task on_success) {
+               bool is_preemptible, Task on_success) {
     auto on_done = [this, job = job, on_success = std::move(on_success)](const Status& outcome) mutable {
       if (!outcome.is_ok()) {
         ot_stream_.report_failed_check();
@@ -240,7 +249,7 @@ class TwoPartySource final : public BundleSource {
       start_ready_jobs();
     };
     const Status status =
-        context_.engine.start_job(id, role, job, due_time, lifetime_.bind_callback(std::move(on_done)));
+        context_.engine.start_job(id, role, job, due_time, lifetime_.bind_callback(std::move(on_done)), is_preemptible);
     if (!status.is_ok()) {
       context_.on_failure(status.get_error());
     }
@@ -254,7 +263,7 @@ class TwoPartySource final : public BundleSource {
         order.triples = Progress::kRunning;
         run_job({JobKind::kTriples, order.id.bytes}, role,
                 std::make_shared<TripleJob>(order.mask->digests, role, order.draft, context_.random), order.due_time,
-                [this, entry] { finish_triples(entry); });
+                order.is_preemptible, [this, entry] { finish_triples(entry); });
       }
       // No OT is used before its check has passed, which is when the pad job succeeds.
       if (order.guard_bits == Progress::kWaiting && order.pads == Progress::kComplete &&
@@ -262,7 +271,7 @@ class TwoPartySource final : public BundleSource {
         order.guard_bits = Progress::kRunning;
         // It is due at once, so that a bundle that is almost complete waits for no later one.
         run_job({JobKind::kGuardBits, order.id.bytes}, role, std::make_shared<GuardBitJob>(order.draft), TimePoint(),
-                [this, entry] { finish_order(entry); });
+                order.is_preemptible, [this, entry] { finish_order(entry); });
       }
     }
   }

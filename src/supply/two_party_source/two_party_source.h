@@ -4,7 +4,8 @@
 //   Once per session:      OT bootstrap.
 //   Once per weight mask:  digests.
 //   Per bundle:            pads (after the previous bundle's) and triples (after the digests), then the guard bits.
-//                          The triples may be ordered long before the pads.
+//                          The triples may be ordered long before the pads. A preemptible order's pads come in parts,
+//                          between those of other bundles.
 //
 // Generation needs no ledger record, because it uses only fresh randomness, and nothing outlives the session.
 #pragma once
