@@ -157,6 +157,10 @@ Task ReactorPool::take_urgent_task() {
 }
 
 Duration ReactorPool::run_urgent_tasks(Thread& self) {
+  // A free worker does the urgent tasks, and may be waiting for this task's end.
+  if (leaves_polling_to_free_worker(self)) {
+    return Duration::zero();
+  }
   const TimePoint start_time = Clock::now();
   if (start_time < self.resume_time + kYieldInterval) {
     return Duration::zero();

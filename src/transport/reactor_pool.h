@@ -3,11 +3,12 @@
 // Waking a thread costs as much CPU time as a typical task, so a thread that is awake does the work that it creates,
 // and polls the sockets between tasks. Another thread wakes only if a backlog lasts, or if every awake thread is inside
 // a long task. While a worker is free, a background task counts as long from its start. See journal/shared-threads.md.
-// At a background task's yield points, its thread also polls and runs the urgent tasks (base/yield_point.h).
+// While no worker is free, its thread also polls and runs the urgent tasks at its yield points (base/yield_point.h).
 #pragma once
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -87,7 +88,7 @@ class ReactorPool final : public Executor {
   std::mutex mutex_;
   std::deque<Task> io_tasks_;
   std::multimap<uint64_t, Task> compute_tasks_;
-  size_t running_compute_task_count_ = 0;
+  std::atomic<size_t> running_compute_task_count_ = 0;  // Written under `mutex_`.
   TimePoint backlog_start_time_;  // Restarts at each wake-up.
   PollState poll_state_ = PollState::kNone;
   TimePoint poll_time_;

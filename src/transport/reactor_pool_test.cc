@@ -112,6 +112,22 @@ TEST(ReactorPoolTest, OnlyShortTasksRunAtTheYieldPointsOfABackgroundTask) {
   EXPECT_THAT(order, ::testing::ElementsAre(1, 2, 0, kBackgroundPriority));
 }
 
+TEST(ReactorPoolTest, ABackgroundTaskDoesNotYieldWhileAWorkerIsFree) {
+  std::promise<Duration> yielded_time;
+  std::atomic<bool> has_run = false;
+  ReactorPool pool(2, 0);
+  pool.submit(Executor::kBackgroundPriority, [&] {
+    const Duration initial_yielded_time = get_yielded_time();
+    std::this_thread::sleep_for(1ms);
+    pool.submit_io_task([&] { has_run = true; });
+    while (!has_run) {
+      yield_to_urgent_tasks();
+    }
+    yielded_time.set_value(get_yielded_time() - initial_yielded_time);
+  });
+  EXPECT_EQ(yielded_time.get_future().get(), Duration::zero());
+}
+
 // After the stall timeout another thread takes over, so one trial suffices.
 TEST(ReactorPoolTest, ABackgroundTasksThreadPollsAtItsYieldPoints) {
   EXPECT_TRUE(wait_until([] {
