@@ -546,7 +546,8 @@ Status Engine::start_batch(BatchId id, uint64_t priority, std::vector<ScanInput>
 Status Engine::start_job(const JobId& id, protocol::Role role, std::shared_ptr<Job> job, TimePoint due_time,
                          Callback<void(Status)> on_done, bool is_preemptible) {
   TileGraph graph = create_job_graph(job->get_description(), state_->options_, role);
-  TWINFER_RETURN_IF_ERROR(state_->jobs_.start_job(id, std::move(graph), std::move(job), due_time, is_preemptible, std::move(on_done)));
+  TWINFER_RETURN_IF_ERROR(
+      state_->jobs_.start_job(id, std::move(graph), std::move(job), due_time, is_preemptible, std::move(on_done)));
   state_->dispatch_work();
   return {};
 }

@@ -16,8 +16,8 @@ class JobTable {
       : loop_(loop), session_(session), scheduler_(scheduler), empty_frames_(empty_frames) {}
 
   // These two implement their namesakes in Engine.
-  Status start_job(const JobId& id, TileGraph graph, std::shared_ptr<Job> job, TimePoint due_time,
-                   bool is_preemptible, Callback<void(Status)> on_done);
+  Status start_job(const JobId& id, TileGraph graph, std::shared_ptr<Job> job, TimePoint due_time, bool is_preemptible,
+                   Callback<void(Status)> on_done);
   void advance_due_time(const JobId& id, TimePoint due_time);
 
   // For a kReady or kDueTime frame, which is untrusted.

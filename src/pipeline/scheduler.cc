@@ -100,7 +100,8 @@ void Scheduler::remove_flow(ScheduledFlow& flow) {
 void Scheduler::update_order() {
   std::ranges::stable_sort(flows_, {},
                            [](const ScheduledFlow* flow) { return std::pair(flow->priority, flow->is_weight_mask()); });
-  std::ranges::stable_sort(background_flows_, {}, [](const ScheduledFlow* flow) { return std::pair(flow->is_preemptible, flow->due_time); });
+  std::ranges::stable_sort(background_flows_, {},
+                           [](const ScheduledFlow* flow) { return std::pair(flow->is_preemptible, flow->due_time); });
   has_weight_mask_ = std::ranges::any_of(flows_, &ScheduledFlow::is_weight_mask);
   first_batch_ = BatchId{UINT64_MAX};
   for (const ScheduledFlow* flow : flows_) {

@@ -39,7 +39,7 @@ struct ScheduledFlow {
   uint64_t priority = kIdlePriority;
   // A node is urgent if its due depth is below this. A weight mask has the largest value of its scans.
   uint32_t urgent_depth_limit = 0;
-  TimePoint due_time;  // Of a background flow's last frame.
+  TimePoint due_time;           // Of a background flow's last frame.
   bool is_preemptible = false;  // Of a job.
 };
 

@@ -89,7 +89,7 @@ class ReactorPool final : public Executor {
   std::deque<Task> io_tasks_;
   std::multimap<uint64_t, Task> compute_tasks_;
   std::atomic<size_t> running_compute_task_count_ = 0;  // Written under `mutex_`.
-  TimePoint backlog_start_time_;  // Restarts at each wake-up.
+  TimePoint backlog_start_time_;                        // Restarts at each wake-up.
   PollState poll_state_ = PollState::kNone;
   TimePoint poll_time_;
   std::deque<Thread> threads_;

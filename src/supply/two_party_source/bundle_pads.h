@@ -11,8 +11,8 @@ namespace twinfer::supply {
 std::shared_ptr<const PadPlan> create_pad_plan(const ot::Parameters& parameters,
                                                const protocol::PairBundleLayout& layout);
 
-// Divides one draft's OTs among pad jobs. Each job stores the batches of the plan's next iterations, and the draft's pads
-// are accepted once every job has been verified.
+// Divides one draft's OTs among pad jobs. Each job stores the batches of the plan's next iterations, and the draft's
+// pads are accepted once every job has been verified.
 class BundlePads {
  public:
   // `plan` is that of the draft's layout.

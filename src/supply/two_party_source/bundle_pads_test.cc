@@ -20,7 +20,8 @@ using protocol::Role;
 
 // Two overlapping bundles with swapped roles, whose triples are ideal. The second one's pads pass the first one's if
 // `is_first_preemptible`.
-void expect_exact_scans(const model::CompiledModel& model, pipeline::testing::PairOptions options, bool is_first_preemptible = false) {
+void expect_exact_scans(const model::CompiledModel& model, pipeline::testing::PairOptions options,
+                        bool is_first_preemptible = false) {
   options.mode = protocol::Mode::kPair;
   EnginePair engines(model, options);
   twinfer::testing::SeededRandom random(options.seed);
@@ -88,8 +89,11 @@ TEST(BundlePadsDeathTest, NothingReadsThePadsOfAFailedJob) {
 
   const testing::Drafts drafts = {std::make_shared<BundleDraft>(layout, 0), std::make_shared<BundleDraft>(layout, 1)};
   const auto plan = create_pad_plan(parameters, *layout);
-  const std::array jobs = {BundlePads(plan, drafts[0]).create_next_job(plan->get_iteration_count(), std::make_shared<OtBases>(leader.take_bases()), random),
-                           BundlePads(plan, drafts[1]).create_next_job(plan->get_iteration_count(), std::make_shared<OtBases>(follower.take_bases()), random)};
+  const std::array jobs = {
+      BundlePads(plan, drafts[0])
+          .create_next_job(plan->get_iteration_count(), std::make_shared<OtBases>(leader.take_bases()), random),
+      BundlePads(plan, drafts[1])
+          .create_next_job(plan->get_iteration_count(), std::make_shared<OtBases>(follower.take_bases()), random)};
   const auto corrupt_answer = [&](Role sender, const pipeline::JobTask& task, MutableBytes message) {
     message[0] ^= sender == 0 && plan->description.stage_names[task.stage_index] == "answer_query";
   };

@@ -89,7 +89,8 @@ void OtStream::advance_due_time(BundleId bundle_id, TimePoint due_time) {
     return;
   }
   request->due_time = std::min(request->due_time, due_time);
-  for (auto part = std::find_if(parts_.rbegin(), parts_.rend(), [&](const Part& last) { return last.request == request; });
+  for (auto part =
+           std::find_if(parts_.rbegin(), parts_.rend(), [&](const Part& last) { return last.request == request; });
        part != parts_.rend(); ++part) {
     part->due_time = std::min(part->due_time, due_time);
     context_.engine.advance_job_due_time(part->job_id, due_time);

@@ -1,5 +1,5 @@
-// A session's OTs: the bootstrap, and then pad jobs, which overlap and consume the bases in the order of their creation.
-// A bundle has one pad job, or one per part if its order is preemptible. See docs/internals/generation.md.
+// A session's OTs: the bootstrap, and then pad jobs, which overlap and consume the bases in the order of their
+// creation. A bundle has one pad job, or one per part if its order is preemptible. See docs/internals/generation.md.
 #pragma once
 
 #include <list>

@@ -18,7 +18,9 @@ constexpr uint32_t kLargeImageSize = 96;
 
 struct StreamPair {
   explicit StreamPair(const pipeline::testing::LinkOptions& link, uint64_t seed = 0, uint32_t image_size = 16)
-      : model(model::testing::build_residual_model(1, image_size)), engines(model, {.link = link, .seed = seed, .mode = protocol::Mode::kPair}), random(seed) {}
+      : model(model::testing::build_residual_model(1, image_size)),
+        engines(model, {.link = link, .seed = seed, .mode = protocol::Mode::kPair}),
+        random(seed) {}
 
   void request_bundles(size_t bundle_count) {
     for (size_t index = 0; index < bundle_count; ++index) {
