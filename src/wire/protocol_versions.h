@@ -42,6 +42,8 @@ inline constexpr std::chrono::seconds kMaxTransferDuration{120};
 
 // The first version with PeerMessage.ping.
 inline constexpr int kFirstPeerVersionWithPings = 4;
+// The first version with PeerBundleOrder.is_preemptible.
+inline constexpr int kFirstPeerVersionWithPreemptibleOrders = 4;
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.
