@@ -17,6 +17,7 @@ from create_trace import HOSPITAL_COUNT, draw_arrivals
 from harness.cluster import Cluster, get_server_names
 from harness.json_lines import Json, parse_json_lines
 from harness.polling import wait_until
+from harness.processes import read_cpu_time_s
 from harness.programs import DEFAULT_BINARY, Program
 
 DIGEST_BYTES = 32
@@ -71,24 +72,45 @@ def describe_latencies(history: list[Json]) -> str:
 
 def describe_leaders(cluster: Cluster, pair_count: int) -> str:
     leaders = [cluster.read_metrics(get_server_names(pair)[0]) for pair in range(pair_count)]
-    columns = {"placed_model_count": 1, "weight_masks_total": 1, "pool_bundle_count": 1, "reserved_memory_bytes": 2**20}
+    counts = ["placed_model_count", "weight_masks_total", "pool_bundle_count", "pool_triple_count"]
+    columns = {**dict.fromkeys(counts, 1), "reserved_memory_bytes": 2**20}
     return "; ".join(
         f"{name} {[round(metrics.get(name, 0) / unit) for metrics in leaders]}" for name, unit in columns.items()
     )
 
 
+def read_costs(cluster: Cluster, pair_count: int) -> dict[str, float]:
+    """Returns totals since the start, as the mean of the two parties."""
+    names = [name for pair in range(pair_count) for name in get_server_names(pair)]
+    processes, metrics = cluster.read_processes(), [cluster.read_metrics(name) for name in names]
+    return {
+        "core-s": sum(read_cpu_time_s(processes[name]["pid"]) for name in names) / 2,
+        "generated bundles": sum(entry["received_bundles_total"] for entry in metrics) / 2,
+        "MB of generation": sum(entry["generation_sent_bytes_total"] for entry in metrics) / 2e6,
+        "accepted attempts": sum(entry["accepted_attempts_total"] for entry in metrics) / 2,
+    }
+
+
+def run_trace(cluster: Cluster, trace: Path, models: list[Path], scans: Path) -> list[Json]:
+    """Returns the history, and leaves it beside the trace."""
+    history_path = trace.with_name("history.jsonl")
+    flags = ["--scans", scans, "--trace", trace, "--history", history_path, "--deadline-s", 60]
+    cluster.run_twinfer("load", "--cluster", cluster.file, *flags, "--verify", *models, timeout_s=3600)
+    return parse_json_lines(history_path.read_text())
+
+
 def run_loads(cluster: Cluster, models: list[Path], options: argparse.Namespace) -> None:
-    trace, history_path = options.work_directory / "trace.jsonl", options.work_directory / "history.jsonl"
+    trace = options.work_directory / "trace.jsonl"
     history: list[Json] = []
     for seed in options.seeds:
         write_trace(trace, seed, options)
-        flags = ["--scans", options.scans, "--trace", trace, "--history", history_path, "--deadline-s", 60]
-        cluster.run_twinfer("load", "--cluster", cluster.file, *flags, "--verify", *models, timeout_s=3600)
-        lines = parse_json_lines(history_path.read_text())
+        initial_costs = read_costs(cluster, options.pair_count)
+        lines = run_trace(cluster, trace, models, options.scans)
         history += lines
-        print(
-            f"seed {seed}: {describe_latencies(lines)}\n  {describe_leaders(cluster, options.pair_count)}", flush=True
-        )
+        costs = read_costs(cluster, options.pair_count)
+        print(f"seed {seed}: {describe_latencies(lines)}\n  {describe_leaders(cluster, options.pair_count)}")
+        figures = (f"{(value - initial_costs[name]) / len(lines):.2f} {name}" for name, value in costs.items())
+        print("  per scan and party:", ", ".join(figures), flush=True)
     print("all:", describe_latencies(history))
     rare_names = {model.stem for model in models[len(models) * 3 // 4 :]}
     print("the rarest quarter:", describe_latencies([line for line in history if line["model"] in rare_names]))

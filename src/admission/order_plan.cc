@@ -15,9 +15,11 @@ size_t get_target_slot_count(const VersionSupply& version, double demand_fractio
   const double total_count = std::min(std::max(static_cast<double>(pool.configured_slot_count), buffered_count),
                                       static_cast<double>(fitting_count));
   // All of the pair's demand may move to a version that is being activated.
-  const size_t min_count = version.state == VersionState::kActivating
-                               ? kStudyScanCount + static_cast<size_t>(buffered_count)
-                               : kStudyScanCount - 1;
+  const size_t min_count =
+      (version.state == VersionState::kStandby ? kStudyScanCount - 1 : kStudyScanCount) +
+      static_cast<size_t>(version.state == VersionState::kActivating
+                              ? buffered_count
+                              : std::min(version.demand_scans_per_s * to_seconds(kBufferedTime), buffered_count));
   return std::max({static_cast<size_t>(std::lround(demand_fraction * total_count)),
                    std::min({min_count, pool.configured_slot_count, fitting_count}), size_t{1}});
 }
@@ -28,8 +30,9 @@ size_t get_target_triple_count(const VersionSupply& version, double demand_fract
   }
   const double fitting_count =
       kTripleMemoryFraction * static_cast<double>(pool.max_bytes) / static_cast<double>(version.triple_bytes);
-  return static_cast<size_t>(demand_fraction *
-                             std::min(static_cast<double>(pool.configured_triple_count), fitting_count));
+  // A single version's fraction is 1 only within the rounding error.
+  return static_cast<size_t>(
+      static_cast<float>(demand_fraction * std::min(static_cast<double>(pool.configured_triple_count), fitting_count)));
 }
 
 // Scans that start together wait for the link, and hold their bundles meanwhile. Replacing those at once would raise
@@ -51,25 +54,25 @@ Duration get_pacing_duration(const VersionSupply& version, double allowed_s) {
 }  // namespace
 
 std::vector<OrderPlan> plan_orders(std::span<const VersionSupply> versions, const PoolState& pool) {
-  // An idle pair divides its pool among the active versions.
-  const bool has_active_version = std::ranges::count(versions, VersionState::kActive, &VersionSupply::state) > 0;
-  const auto get_weight = [&](const VersionSupply& version) {
-    return version.demand_scans_per_s +
-           (version.state == VersionState::kActive || !has_active_version ? kIdleScansPerSecond : 0);
+  const auto count_versions = [&](VersionState state) {
+    return static_cast<size_t>(std::ranges::count(versions, state, &VersionSupply::state));
   };
-  double total_weight = 0;
+  const size_t active_count = count_versions(VersionState::kActive);
+  double idle_fraction = 1;
   for (const VersionSupply& version : versions) {
-    total_weight += get_weight(version);
+    idle_fraction -= version.attempt_fraction;
   }
+  idle_fraction /= static_cast<double>(active_count > 0 ? active_count : std::max<size_t>(versions.size(), 1));
   // Half of the pool's memory may go to a version that is being activated.
-  if (std::ranges::count(versions, VersionState::kActivating, &VersionSupply::state) > 0) {
-    total_weight *= 2;
-  }
+  const double divided_fraction = count_versions(VersionState::kActivating) > 0 ? 0.5 : 1;
   std::vector<OrderPlan> plans;
   for (const VersionSupply& version : versions) {
     OrderPlan& plan = plans.emplace_back();
-    plan.target_slot_count = get_target_slot_count(version, get_weight(version) / total_weight, pool);
-    plan.target_triple_count = get_target_triple_count(version, get_weight(version) / total_weight, pool);
+    const double demand_fraction =
+        divided_fraction *
+        (version.attempt_fraction + (version.state == VersionState::kActive || active_count == 0 ? idle_fraction : 0));
+    plan.target_slot_count = get_target_slot_count(version, demand_fraction, pool);
+    plan.target_triple_count = get_target_triple_count(version, demand_fraction, pool);
     const auto target_count = static_cast<double>(plan.target_slot_count);
     plan.orderable_slot_count = plan.target_slot_count - count_deferred_slots(version, target_count);
     if (version.state != VersionState::kActive && version.demand_scans_per_s == 0) {

@@ -24,6 +24,8 @@ struct VersionSupply {
   size_t transfer_bytes = 0;        // The traffic of one bundle.
   size_t usable_count = 0;          // Complete bundles whose weight mask is open.
   double running_bundle_count = 0;  // What the running scans have not consumed yet.
+  // Of about the pair's last attempts that its pool could serve. The active versions share what the sum lacks of 1.
+  double attempt_fraction = 0;
 };
 
 struct PoolState {

@@ -19,9 +19,20 @@ std::vector<size_t> get_targets(const std::vector<VersionSupply>& versions, cons
 OrderPlan plan_version(const VersionSupply& version) { return plan_orders({&version, 1}, kPool).front(); }
 
 TEST(OrderPlanTest, PoolIsDividedByDemandAndElseAmongTheActiveVersions) {
-  EXPECT_THAT(get_targets({{.demand_scans_per_s = 3}, {VersionState::kStandby, 1}}), ElementsAre(12, 4));
+  EXPECT_THAT(get_targets({{.attempt_fraction = 0.75}, {.state = VersionState::kStandby, .attempt_fraction = 0.25}}),
+              ElementsAre(12, 4));
+  EXPECT_THAT(get_targets({{.attempt_fraction = 0.5}, {}}), ElementsAre(12, 4));
   EXPECT_THAT(get_targets({{}, {}, {VersionState::kStandby}, {VersionState::kRetired}}), ElementsAre(8, 8, 2, 0));
   EXPECT_THAT(get_targets({{VersionState::kStandby}}), ElementsAre(16));
+}
+
+TEST(OrderPlanTest, OneStudyMovesNoTarget) {
+  EXPECT_THAT(get_targets({{.demand_scans_per_s = 0.6}, {}}, {16, 1000, 0.6}), ElementsAre(8, 8));
+}
+
+TEST(OrderPlanTest, RareVersionKeepsAStudyAndOneSecondOfItsDemand) {
+  EXPECT_THAT(get_targets({{.attempt_fraction = 1}, {}}), ElementsAre(16, 3));
+  EXPECT_THAT(get_targets({{.attempt_fraction = 1}, {.demand_scans_per_s = 5}}, {16, 1000, 5}), ElementsAre(16, 8));
 }
 
 TEST(OrderPlanTest, TriplesAreDividedByDemandWithinTheirMemory) {

@@ -1,6 +1,7 @@
 #include "server/session/bundle_inventory.h"
 
 #include <cmath>
+#include <set>
 
 #include "server/latency_target.h"
 #include "server/wire_format.h"
@@ -34,6 +35,16 @@ size_t get_slot_bytes(const VersionPool& pool, const config::ServerConfig& confi
   return 1 + pool.get_bundle_bytes() / 2 + pool.get_model().get_mask_memory_bytes() / config.scans_per_weight_mask;
 }
 
+// The traffic of a weight mask and one bundle.
+size_t get_start_bytes(const VersionPool& pool) {
+  const supply::SuppliedModel& model = pool.get_model();
+  return model.served->plan->cost.weight_mask_bytes + model.cost.mask_peer_bytes + model.cost.bundle_transfer_bytes;
+}
+
+bool is_served(const SessionVersion& version) {
+  return version.pool != nullptr && (version.demand.is_active() || version.demand.has_live_requests());
+}
+
 // A slower model's order or scan may occupy the supply for seconds, which only a nearly full pool outlasts.
 bool is_refilling(const SessionVersion& version) {
   return version.demand.has_live_requests() && version.pool->get_oldest_order_time() != TimePoint::max() &&
@@ -52,13 +63,20 @@ BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& me
                 on_unloaded(version_id);
               }),
       arbiter_(session, memory, versions_, loader_) {
-  memory.set_reservation_hook([this] { evict_triples(); });
+  memory.set_reservation_hook([this] {
+    arbiter_.record_free_bytes();
+    evict_triples();
+  });
 }
 
 void BundleInventory::record_demand(ModelVersionId version_id, const admission::AttemptClass& attempt, bool is_unmet) {
   if (const auto version = versions_.find(version_id); version != versions_.end()) {
     const TimePoint now = session_.server.loop.get_time();
     version->second.demand.record_attempt(attempt, now);
+    const config::ServerConfig& config = session_.server.config;
+    for (auto& [other_id, other] : versions_) {
+      other.demand.update_attempt_fraction(other_id == version_id, config.pool_bundle_count + config.pool_triple_count);
+    }
     if (is_unmet) {
       version->second.demand.record_unmet_demand(now);
     }
@@ -154,6 +172,8 @@ Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& runn
   update_plans(running_bundle_bytes);
   arbiter_.redistribute_memory();
   TWINFER_RETURN_IF_ERROR(order_bundles());
+  is_any_pool_busy_ = std::ranges::any_of(
+      versions_, [](const auto& entry) { return entry.second.pool != nullptr && entry.second.pool->is_busy(); });
   return order_triples();
 }
 
@@ -181,7 +201,11 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
   // The slots take at most half of the memory that the models leave. Running scans and one weight mask get the rest.
   size_t mask_bytes = 0;
   size_t max_mask_bytes = 0;
+  min_served_target_.reset();
   for (const auto& [version_id, version] : versions_) {
+    if (is_served(version)) {
+      min_served_target_ = std::min(min_served_target_.value_or(Duration::max()), get_latency_target(version));
+    }
     if (version.pool != nullptr && version.pool->has_weight_mask()) {
       mask_bytes += version.pool->get_model().get_mask_memory_bytes();
       max_mask_bytes = std::max(max_mask_bytes, version.pool->get_model().get_mask_memory_bytes());
@@ -221,7 +245,8 @@ size_t BundleInventory::update_group_plans(const std::map<ModelVersionId, size_t
                         .transfer_bytes = pool.get_model().cost.bundle_transfer_bytes,
                         .usable_count = pool.get_opened_count(),
                         .running_bundle_count = static_cast<double>(running_bytes) /
-                                                std::max(static_cast<double>(pool.get_bundle_bytes()), 1.0)});
+                                                std::max(static_cast<double>(pool.get_bundle_bytes()), 1.0),
+                        .attempt_fraction = version.demand.get_attempt_fraction()});
   }
   const std::vector<admission::OrderPlan> plans = admission::plan_orders(
       supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_, config.pool_triple_count});
@@ -246,16 +271,16 @@ size_t BundleInventory::update_group_plans(const std::map<ModelVersionId, size_t
   return planned_bytes;
 }
 
+Duration BundleInventory::get_latency_target(const SessionVersion& version) const {
+  return get_planned_target(session_.server.config, *version.pool->get_model().served);
+}
+
 bool BundleInventory::is_faster(const SessionVersion& other, const SessionVersion& version) const {
-  const auto get_target = [this](const SessionVersion& entry) {
-    return get_planned_target(session_.server.config, *entry.pool->get_model().served);
-  };
-  return other.pool != nullptr && (other.demand.is_active() || other.demand.has_live_requests()) &&
-         admission::kSlowerTargetRatio * get_target(other) <= get_target(version);
+  return is_served(other) && admission::kSlowerTargetRatio * get_latency_target(other) <= get_latency_target(version);
 }
 
 bool BundleInventory::has_faster_version(const SessionVersion& version) const {
-  return std::ranges::any_of(versions_, [&](const auto& entry) { return is_faster(entry.second, version); });
+  return min_served_target_ && admission::kSlowerTargetRatio * *min_served_target_ <= get_latency_target(version);
 }
 
 size_t BundleInventory::get_faster_reserve_bytes(const SessionVersion& version) const {
@@ -302,17 +327,34 @@ bool BundleInventory::must_yield_supply(const SessionVersion& version, const Ses
   return is_refilling(other) && version.supply_time_s >= admission::kMinSupplyFraction * other.supply_time_s;
 }
 
-// Without dealers, a version's first weight mask and bundle occupy the cores and the link for seconds. Versions
-// therefore start one at a time, so that a session's first result does not wait for all of them. A version with waiting
-// clients goes first, and the prefill of an inactive version delays no other.
-bool BundleInventory::must_defer_start(const SessionVersion& version) const {
-  return !session_.server.has_dealers() && version.pool->is_cold() &&
-         std::ranges::any_of(versions_, [&](const auto& entry) {
-           const SessionVersion& other = entry.second;
-           return other.pool != nullptr && other.pool->is_starting() &&
-                  (other.demand.is_unmet() || other.demand.is_active()) &&
-                  (!other.pool->is_idle() || memory_.get_free_bytes() >= other.pool->get_next_scan_bytes());
-         });
+size_t BundleInventory::count_starting_bytes(const SessionVersion& version) const {
+  const VersionPool* pool = version.pool.get();
+  const bool is_starting = pool != nullptr && pool->is_starting() &&
+                           (version.demand.is_unmet() || version.demand.is_active()) &&
+                           (!pool->is_idle() || memory_.get_free_bytes() >= pool->get_next_scan_bytes());
+  return is_starting ? get_start_bytes(*pool) : 0;
+}
+
+// Without dealers, a large version's first weight mask and bundle occupy the cores and the link for seconds. Versions
+// therefore start together only while the link carries all of that within a report interval, so that a session's first
+// result does not wait for all of them. The prefill of an inactive version delays no other.
+Status BundleInventory::prepare_weight_masks(const std::vector<SessionVersion*>& candidates) {
+  const double max_bytes =
+      session_.server.config.node.cluster.link.bandwidth_mbit_s * 1e6 / 8 * to_seconds(admission::kReportInterval);
+  size_t starting_bytes = 0;
+  for (const auto& [version_id, version] : versions_) {
+    starting_bytes += count_starting_bytes(version);
+  }
+  for (const SessionVersion* version : candidates) {
+    VersionPool& pool = *version->pool;
+    const bool is_cold = pool.is_cold();
+    if (session_.server.has_dealers() || !is_cold || starting_bytes == 0 ||
+        static_cast<double>(starting_bytes + get_start_bytes(pool)) <= max_bytes) {
+      TWINFER_RETURN_IF_ERROR(pool.prepare_weight_masks(version->plan.target_slot_count));
+      starting_bytes += is_cold ? count_starting_bytes(*version) : 0;
+    }
+  }
+  return {};
 }
 
 bool BundleInventory::must_defer_order(const SessionVersion& version) const {
@@ -326,6 +368,9 @@ bool BundleInventory::must_defer_order(const SessionVersion& version) const {
       admission::kStudyScanCount - std::min<size_t>(admission::kStudyScanCount, turnover_count);
   if (pool.has_running_scan() && pool.get_slot_count() > fitting_count + reserve_count) {
     return true;
+  }
+  if (!has_faster_version(version) && !version.demand.has_only_backfill()) {
+    return false;
   }
   const size_t reserve_bytes = get_faster_reserve_bytes(version);
   return (reserve_bytes > 0 && pool.get_slot_count() > 0 &&
@@ -353,11 +398,7 @@ Status BundleInventory::order_bundles() {
   }
   std::ranges::stable_sort(candidates, std::greater(),
                            [](const SessionVersion* version) { return version->demand.is_unmet(); });
-  for (const SessionVersion* version : candidates) {
-    if (!must_defer_start(*version)) {
-      TWINFER_RETURN_IF_ERROR(version->pool->prepare_weight_masks(version->plan.target_slot_count));
-    }
-  }
+  TWINFER_RETURN_IF_ERROR(prepare_weight_masks(candidates));
   // Bundles differ in cost, so the versions share the supply's time, and not its orders. Backfill gets what is left.
   const auto get_rank = [](const SessionVersion* version) {
     const double fill_ratio =
@@ -365,15 +406,21 @@ Status BundleInventory::order_bundles() {
         static_cast<double>(version->plan.target_slot_count + (version->demand.is_unmet() ? 1 : 0));
     return std::tuple(version->demand.has_only_backfill(), version->supply_time_s, fill_ratio);
   };
-  while (!candidates.empty()) {
-    const auto first = std::ranges::min_element(candidates, {}, get_rank);
-    VersionPool& pool = *(*first)->pool;
-    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered,
-                             pool.get_slot_count() < (*first)->plan.orderable_slot_count && !must_defer_order(**first)
-                                 ? pool.order_bundle()
-                                 : Result<bool>(false));
-    if (!is_ordered) {
-      candidates.erase(first);
+  // An order changes only the rank of its own version. The index breaks ties.
+  std::set<std::pair<decltype(get_rank(nullptr)), size_t>> queue;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    queue.emplace(get_rank(candidates[index]), index);
+  }
+  while (!queue.empty()) {
+    const size_t index = queue.extract(queue.begin()).value().second;
+    const SessionVersion& version = *candidates[index];
+    TWINFER_ASSIGN_OR_RETURN(
+        const bool is_ordered,
+        version.pool->get_slot_count() < version.plan.orderable_slot_count && !must_defer_order(version)
+            ? version.pool->order_bundle()
+            : Result<bool>(false));
+    if (is_ordered) {
+      queue.emplace(get_rank(&version), index);
     }
   }
   return {};
@@ -407,7 +454,13 @@ Status BundleInventory::order_triples() {
     // Without this margin, the next study would evict the triples at once.
     const size_t needed_bytes =
         pool.get_triples().get_order_bytes() + admission::kStudyScanCount * pool.get_model().tiled->scan_memory_bytes;
-    const auto lacks_memory = [&] { return memory_.get_free_bytes() < get_ready_triple_bytes() + needed_bytes; };
+    // So would a burst like the recent ones.
+    const size_t open_bytes = (open_count + 1) * pool.get_model().cost.triple_bytes;
+    const auto lacks_memory = [&] {
+      const size_t ready_bytes = get_ready_triple_bytes();
+      return memory_.get_free_bytes() < ready_bytes + needed_bytes ||
+             arbiter_.get_min_free_bytes() < ready_bytes + open_bytes;
+    };
     while (lacks_memory() && count_missing_triples(fullest) < 0 && fullest->pool->drop_newest_triples()) {
     }
     TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, lacks_memory() ? Result<bool>(false) : pool.order_triples());
@@ -458,12 +511,10 @@ SupplyState BundleInventory::get_supply_state(ModelVersionId version_id) const {
       (served != nullptr && server.dealer_client.exceeds_memory_limits(*served->plan))) {
     return {};
   }
-  const bool is_progressing = std::ranges::any_of(
-      versions_, [](const auto& other) { return other.second.pool != nullptr && other.second.pool->is_busy(); });
   return {
-      .is_on_demand = pool == nullptr || (entry->second.demand.is_unmet() && is_progressing) ||
+      .is_on_demand = pool == nullptr || (entry->second.demand.is_unmet() && is_any_pool_busy_) ||
                       (pool->get_slot_count() == 0 && get_available_bytes(version_id) < pool->get_next_scan_bytes()),
-      .is_progressing = is_progressing};
+      .is_progressing = is_any_pool_busy_};
 }
 
 Error BundleInventory::explain_shortage(ModelVersionId version_id) const {

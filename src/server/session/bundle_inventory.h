@@ -55,13 +55,18 @@ class BundleInventory {
   // Of the versions that have, or that lack, a faster one. Returns the memory of their slots.
   size_t update_group_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes, bool is_slower,
                             size_t max_bytes);
+  // Requires a loaded version.
+  Duration get_latency_target(const SessionVersion& version) const;
   // Whether `other` is loaded and in use, and has a much lower latency target than the loaded `version`.
   bool is_faster(const SessionVersion& other, const SessionVersion& version) const;
   bool has_faster_version(const SessionVersion& version) const;
   // For the missing bundles and two studies of the faster versions.
   size_t get_faster_reserve_bytes(const SessionVersion& version) const;
   bool must_yield_supply(const SessionVersion& version, const SessionVersion& other) const;
-  bool must_defer_start(const SessionVersion& version) const;
+  // 0 unless the version is preparing its first bundle.
+  size_t count_starting_bytes(const SessionVersion& version) const;
+  // Of the `candidates`, in their order.
+  Status prepare_weight_masks(const std::vector<SessionVersion*>& candidates);
   bool must_defer_order(const SessionVersion& version) const;
   Status order_bundles();
   Status order_triples();
@@ -75,6 +80,9 @@ class BundleInventory {
   MemoryArbiter arbiter_;
   std::optional<TimePoint> update_time_;
   double consumed_bundles_per_s_ = 0;
+  // As of the last refill_pool(), so that no version's query visits all others.
+  std::optional<Duration> min_served_target_;
+  bool is_any_pool_busy_ = false;
 };
 
 }  // namespace twinfer::server

@@ -5,6 +5,8 @@ namespace {
 
 // From the time at which the version can start a scan. It exceeds a client's longest backoff.
 constexpr Duration kClaimDuration = 3 * admission::kProbeInterval;
+// Of the least free memory. A pair whose bursts are further apart has the CPU time to replace what they evict.
+constexpr Duration kFreeMemoryWindow = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -20,7 +22,16 @@ void MemoryArbiter::record_scan_start(ModelVersionId version_id) {
   }
 }
 
+void MemoryArbiter::record_free_bytes() {
+  if (const TimePoint now = session_.server.loop.get_time(); now >= window_end_time_) {
+    min_free_bytes_ = {SIZE_MAX, min_free_bytes_[0]};
+    window_end_time_ = now + kFreeMemoryWindow;
+  }
+  min_free_bytes_[0] = std::min(min_free_bytes_[0], memory_.get_free_bytes());
+}
+
 void MemoryArbiter::record_unloading(ModelVersionId version_id) {
+  min_free_bytes_.fill(SIZE_MAX);
   if (has_claim(version_id)) {
     claim_.reset();
   }
@@ -180,6 +191,7 @@ void MemoryArbiter::reclaim_memory() {
   bool is_needed_for_scans = memory_.is_exceeded();
   bool is_needed_for_activation = false;
   bool is_needed_for_first_bundle = false;
+  bool is_needed_for_refill = false;
   for (const auto& [version_id, version] : versions_) {
     is_needed_for_scans |= version.demand.is_unmet() &&
                            memory_.get_free_bytes() < (version.pool != nullptr ? version.pool->get_next_scan_bytes()
@@ -187,6 +199,10 @@ void MemoryArbiter::reclaim_memory() {
                                                                                : 0);
     is_needed_for_activation |= version.demand.is_activating() && lacks_prefill_memory(version) &&
                                 version.pool->get_slot_count() < version.plan.target_slot_count;
+    is_needed_for_refill |= version.demand.is_active() && version.pool != nullptr &&
+                            version.pool->get_slot_count() < version.plan.target_slot_count &&
+                            !version.has_running_scan() &&
+                            memory_.get_free_bytes() < version.pool->get_next_scan_bytes();
     // Clients send no probe while another pair serves an active version. Once evicted, it waits for one.
     is_needed_for_first_bundle |= version.demand.is_active() && version.next_prefill_time == TimePoint() &&
                                   version.pool != nullptr && version.pool->is_idle() &&
@@ -194,12 +210,12 @@ void MemoryArbiter::reclaim_memory() {
                                   memory_.get_free_bytes() < version.pool->get_next_scan_bytes();
   }
   const bool is_needed_for_prefill = is_needed_for_activation || is_needed_for_first_bundle;
-  if (!is_needed_for_scans && !is_needed_for_prefill && memory_.get_free_bytes() >= get_reserve_bytes()) {
+  const bool is_needed = is_needed_for_scans || is_needed_for_prefill || is_needed_for_refill;
+  if (!is_needed && memory_.get_free_bytes() >= get_reserve_bytes()) {
     return;
   }
   for (auto& [version_id, version] : versions_) {
-    if (version.pool != nullptr && !version.demand.is_unmet() &&
-        (is_needed_for_scans || is_needed_for_prefill || !version.demand.is_active()) &&
+    if (version.pool != nullptr && !version.demand.is_unmet() && (is_needed || !version.demand.is_active()) &&
         version.pool->get_slot_count() > version.plan.target_slot_count && version.pool->drop_newest_slot()) {
       return;
     }

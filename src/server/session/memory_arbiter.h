@@ -24,6 +24,10 @@ class MemoryArbiter {
   size_t get_claimed_bytes() const;
   // The free memory that no other version has claimed.
   size_t get_available_bytes(ModelVersionId version_id) const;
+  // Call it after each reservation.
+  void record_free_bytes();
+  // The least free memory of the last one to two minutes, and since the last unloading.
+  size_t get_min_free_bytes() const { return std::min(min_free_bytes_[0], min_free_bytes_[1]); }
   bool lacks_prefill_memory(const SessionVersion& version) const;
   // The prefill of a version that is being activated lacks memory, and none can be reclaimed.
   bool is_activation_blocked() const { return is_activation_blocked_; }
@@ -53,6 +57,8 @@ class MemoryArbiter {
   VersionLoader& loader_;
   bool is_activation_blocked_ = false;
   std::optional<MemoryClaim> claim_;
+  std::array<size_t, 2> min_free_bytes_{SIZE_MAX, SIZE_MAX};  // Of the current window and the previous one.
+  TimePoint window_end_time_;
 };
 
 }  // namespace twinfer::server

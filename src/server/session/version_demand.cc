@@ -35,6 +35,10 @@ bool VersionDemand::record_activation_request(TimePoint now) {
 void VersionDemand::update_state(admission::VersionState catalog_state, double decay, TimePoint now) {
   const bool is_served = catalog_state != admission::VersionState::kRetired;
   scans_per_s_ *= decay;
+  // The demand of a replaced version moves to its successor.
+  if (is_active() && catalog_state != admission::VersionState::kActive) {
+    attempt_fraction_ = 0;
+  }
   has_live_requests_ = now < live_end_time_;
   // An activation waits for a bundle, and is about to bring live scans.
   has_only_backfill_ = now < backfill_end_time_ && !has_live_requests_ && !is_activating();
@@ -43,7 +47,8 @@ void VersionDemand::update_state(admission::VersionState catalog_state, double d
       now - request_time_.value_or(now) > kActivationTimeout) {
     state_ = catalog_state;
   }
-  is_in_use_ = is_served && (is_active() || (request_time_ && now - *request_time_ < kIdleTimeout));
+  const std::optional<TimePoint> use_time = get_request_time();
+  is_in_use_ = is_served && (is_active() || (use_time && now - *use_time < kIdleTimeout));
 }
 
 }  // namespace twinfer::server

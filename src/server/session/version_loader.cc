@@ -43,12 +43,22 @@ void VersionLoader::update_stored_versions() {
     if (const auto [entry, is_new] = versions_.try_emplace(version_id); is_new) {
       entry->second.model_reservation = memory_.reserve_bytes({served->byte_count, 0});
       if (has_read_catalog_ && session_.server.placement.is_placed(served->version->manifest.name)) {
-        entry->second.demand.record_publication(session_.server.loop.get_time());
+        record_publication(*served);
       }
     }
   }
   has_read_catalog_ = true;
   update_fixed_bytes();
+}
+
+void VersionLoader::record_publication(const model_store::StoredModel& model) {
+  for (auto& [version_id, version] : versions_) {
+    const auto other = session_.server.catalog.find_version(version_id);
+    if (other != nullptr && other->version->manifest.name == model.version->manifest.name) {
+      version.demand.cancel_prefill();
+    }
+  }
+  versions_.at(model.version->id).demand.record_publication(session_.server.loop.get_time());
 }
 
 void VersionLoader::handle_heartbeat(const wire::PeerHeartbeat& heartbeat) {

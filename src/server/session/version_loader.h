@@ -66,6 +66,8 @@ class VersionLoader {
   size_t get_working_bytes() const;
 
  private:
+  // Only a model's last publication is prefilled.
+  void record_publication(const model_store::StoredModel& model);
   void update_fixed_bytes();
   // The party whose limit leaves the least beside its stored models.
   Party get_fullest_party() const;

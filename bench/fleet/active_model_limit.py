@@ -1,0 +1,113 @@
+"""Measures one pair with the largest number of active models: its idle CPU time, its latency, and its recovery.
+
+Example: scripts/bench fleet/active_model_limit.py --scans SCANS --work-directory WORK
+The models are copies of a classifier with one hidden layer. Exits with 1 if an idle server takes a tenth of a core, or
+if a model has no result within 30 s of a server's restart.
+"""
+
+import argparse
+import json
+import shutil
+import sys
+import time
+from pathlib import Path
+
+from compiler_fixtures import GraphBuilder
+from harness.cluster import Cluster, get_server_names
+from harness.json_lines import Json
+from harness.polling import wait_until
+from harness.processes import read_cpu_time_s
+from harness.programs import DEFAULT_BINARY, Program
+from many_models import copy_model, describe_latencies, get_model_name, run_trace
+
+MAX_IDLE_CORES = 0.1
+MAX_RECOVERY_S = 30
+IDLE_DURATION_S = 10
+
+
+def compile_classifier(options: argparse.Namespace) -> Path:
+    builder = GraphBuilder(input_shape=[1, 1, 32, 32])
+    features = builder.add_node("Relu", builder.add_convolution("image", 8, 1, 8, 8, strides=[8, 8]))
+    source = builder.save_model(options.work_directory / "classifier.onnx", builder.add_classifier(features))
+    flags = ["--name", get_model_name(0), "--calibration", options.scans, "--input-range", "0,1"]
+    flags += ["--output-activation", "softmax"]
+    model = options.work_directory / "classifier.twm"
+    Program(options.binary).run_process("model", "compile", source, *flags, "--output", model)
+    return model
+
+
+def read_server_cpu_times_s(cluster: Cluster) -> list[float]:
+    return [read_cpu_time_s(cluster.read_processes()[name]["pid"]) for name in get_server_names(0)]
+
+
+def measure_idle_cores(cluster: Cluster) -> list[float]:
+    """Waits until the pool is full. Returns the leader's and the follower's value."""
+
+    def is_generation_idle() -> bool:
+        initial_bytes = cluster.read_metrics(get_server_names(0)[0])["generation_sent_bytes_total"]
+        time.sleep(3)
+        return cluster.read_metrics(get_server_names(0)[0])["generation_sent_bytes_total"] == initial_bytes
+
+    wait_until(is_generation_idle, 300, "the pool is full")
+    initial_times_s = read_server_cpu_times_s(cluster)
+    time.sleep(IDLE_DURATION_S)
+    times_s = zip(initial_times_s, read_server_cpu_times_s(cluster), strict=True)
+    return [(end_s - start_s) / IDLE_DURATION_S for start_s, end_s in times_s]
+
+
+def scan_each_model(cluster: Cluster, models: list[Path], rate: float, options: argparse.Namespace) -> list[Json]:
+    lines = [
+        {"time_s": index / rate, "hospital": index % 4, "scan_index": 0, "model": model.stem}
+        for index, model in enumerate(models)
+    ]
+    trace = options.work_directory / "trace.jsonl"
+    trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    return run_trace(cluster, trace, models, options.work_directory / "scans")
+
+
+def time_recovery(cluster: Cluster, name: str, models: list[Path], options: argparse.Namespace) -> float:
+    """From the start of the killed server `name` until each model has a result."""
+    cluster.kill_node(name)
+    start_time_s = time.monotonic()
+    cluster.restart_node(name)
+    history = scan_each_model(cluster, models, 1000, options)
+    recovery_s = time.monotonic() - start_time_s
+    print(f"restart of {name}: {recovery_s:.1f} s; {describe_latencies(history)}", flush=True)
+    return recovery_s if all(line["status"] == "succeeded" for line in history) else float("inf")
+
+
+def measure_pair(cluster: Cluster, models: list[Path], options: argparse.Namespace) -> bool:
+    """Returns whether the limits hold."""
+    idle_cores = measure_idle_cores(cluster)
+    print(f"idle: {idle_cores[0]:.3f} cores at the leader, {idle_cores[1]:.3f} at the follower", flush=True)
+    print(f"{options.rate} scans/s:", describe_latencies(scan_each_model(cluster, models, options.rate, options)))
+    recovery_times_s = [time_recovery(cluster, name, models, options) for name in get_server_names(0)]
+    return max(idle_cores) < MAX_IDLE_CORES and max(recovery_times_s) <= MAX_RECOVERY_S
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--scans", type=Path, required=True)
+    parser.add_argument("--work-directory", type=Path, required=True, help="a new directory")
+    parser.add_argument("--model-count", type=int, default=256)
+    parser.add_argument("--dealer-count", type=int, default=0)
+    parser.add_argument("--rate", type=float, default=10, help="scans per second, of all models")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    options = parser.parse_args()
+
+    # `twinfer load` prepares each scan for each model before its first request, which counts toward the recovery.
+    (options.work_directory / "scans").mkdir(parents=True)
+    shutil.copy(min(options.scans.glob("*.*")), options.work_directory / "scans")
+    source = compile_classifier(options)
+    models = [copy_model(source, index, options.work_directory) for index in range(options.model_count)]
+    cluster = Cluster(Program(options.binary), options.work_directory / "cluster")
+    flags = ["--server-set", "memory_limit_mib=6144", "--server-set", "worker_thread_count=4"]
+    with cluster.run_nodes("--dealers", options.dealer_count, *flags):
+        for model in models:
+            cluster.publish_model(model)
+        has_held = measure_pair(cluster, models, options)
+    sys.exit(0 if has_held else 1)
+
+
+if __name__ == "__main__":
+    main()
