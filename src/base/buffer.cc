@@ -1,5 +1,6 @@
 #include "base/buffer.h"
 
+#include "base/background_wiper.h"
 #include "base/buffer_cache.h"
 
 namespace twinfer::internal {
@@ -9,7 +10,7 @@ void* allocate_secret(size_t byte_count) {
 }
 
 void wipe_and_free(void* data, size_t byte_count) {
-  if (data != nullptr) {
+  if (data != nullptr && !BackgroundWiper::take_block(data, byte_count)) {
     get_buffer_cache().wipe_and_free_block(data, byte_count);
   }
 }

@@ -1,6 +1,7 @@
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 
+#include "base/worker_pool.h"
 #include "cli/command.h"
 #include "cli/node_file.h"
 #include "dealer/dealer.h"
@@ -13,7 +14,7 @@ namespace {
 class DealerService final : public node::NodeService {
  public:
   DealerService(const config::DealerConfig& config, const node::NodeResources& resources)
-      : dealer_(config, resources.loop, resources.workers, resources.network, get_system_random()),
+      : dealer_(config, resources.loop, resources.workers, planner_, resources.network, get_system_random()),
         completed_bundles_(add_counter(resources, "completed_bundles_total", "Bundles that were streamed whole")),
         abandoned_bundles_(add_counter(resources, "abandoned_bundles_total", "Orders that were cancelled or failed")),
         correction_bytes_(add_counter(resources, "correction_bytes_total", "Payload bytes sent to servers")),
@@ -54,6 +55,7 @@ class DealerService final : public node::NodeService {
     counter.Increment(static_cast<double>(value) - counter.Value());
   }
 
+  WorkerPool planner_{1};
   dealer::Dealer dealer_;
   prometheus::Counter& completed_bundles_;
   prometheus::Counter& abandoned_bundles_;

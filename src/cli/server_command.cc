@@ -54,7 +54,8 @@ class ServerService final : public node::NodeService {
                                                        .failed_check_directory = std::move(failed_checks),
                                                        .failed_check_copy_directory = std::move(failed_check_copies),
                                                        .usage_store = std::move(usage_store),
-                                                       .plans_in_parallel = true}));
+                                                       .plans_in_parallel = true,
+                                                       .planner = &planner_}));
     return {};
   }
 
@@ -80,6 +81,7 @@ class ServerService final : public node::NodeService {
  private:
   WorkerPool model_executor_{1};
   WorkerPool usage_executor_{1};
+  WorkerPool planner_{1};
   std::unique_ptr<server::Server> server_;
 };
 

@@ -33,11 +33,12 @@ void send_heartbeat_response(transport::Connection& connection, const config::De
 
 }  // namespace
 
-Dealer::Dealer(config::DealerConfig config, EventLoop& loop, Executor& workers, transport::Network& network,
-               RandomSource& random)
+Dealer::Dealer(config::DealerConfig config, EventLoop& loop, Executor& workers, Executor& planner,
+               transport::Network& network, RandomSource& random)
     : config_(std::move(config)),
       loop_(loop),
       workers_(workers),
+      planner_(planner),
       network_(network),
       random_(random),
       cache_(std::make_shared<MaterialCache>(config_.node.memory_limit_bytes)) {}
@@ -252,10 +253,11 @@ void Dealer::schedule_jobs() {
     }
     if (!job->generation) {
       const bool is_backlogged = load.started_count > 0 && queued_byte_count > protocol::kMaxChunkBytes;
-      if (is_backlogged || load.started_count > thread_count || !take_supply_token()) {
+      auto plan = is_backlogged || load.started_count > thread_count ? nullptr : request_plan(*job);
+      if (plan == nullptr || !take_supply_token()) {
         continue;
       }
-      start_job(*job);
+      start_job(*job, std::move(plan));
       ++load.started_count;
     }
     run_job(*job);
@@ -267,7 +269,7 @@ bool Dealer::is_next_chunk_due(uint32_t pair_id) {
   const Server& server = servers_.at({pair_id, config_.region});
   std::vector<DeadlinePacer::Transfer> transfers;
   for (const Job& job : jobs_) {
-    if (job.pair_id == pair_id && job.orders[0] && job.orders[1]) {
+    if (job.pair_id == pair_id && job.orders[0] && job.orders[1] && !job.is_awaiting_plan) {
       const size_t remaining_bytes = std::reduce(job.remaining_chunk_bytes.begin(), job.remaining_chunk_bytes.end());
       transfers.push_back({job.chunk_count == 0 ? server.last_bundle_bytes : remaining_bytes, job.due_time});
     }
@@ -287,7 +289,33 @@ bool Dealer::take_supply_token() {
   return true;
 }
 
-void Dealer::start_job(Job& job) {
+std::shared_ptr<const protocol::Plan> Dealer::request_plan(Job& job) {
+  const Order& order = *job.orders[0];
+  auto plan = cache_->find_plan(order.version_id, order.link);
+  job.is_awaiting_plan = plan == nullptr;
+  if (plan != nullptr || std::exchange(is_planning_, true)) {
+    return plan;
+  }
+  auto build_plan = [cache = cache_, version_id = order.version_id, link = order.link,
+                     description = job.version_description] {
+    return cache->build_plan(version_id, link, description);
+  };
+  // A failure costs only this job, since another one of the version may have a valid description.
+  auto handle_outcome = [this, sequence_number = job.sequence_number](const Status& outcome) {
+    is_planning_ = false;
+    for (Job& job : jobs_) {
+      job.is_awaiting_plan = false;
+    }
+    if (!outcome.is_ok()) {
+      send_chunk(sequence_number, outcome.get_error());
+    }
+    schedule_jobs();
+  };
+  run_in_background(planner_, 0, loop_, std::move(build_plan), lifetime_.bind_callback(handle_outcome));
+  return nullptr;
+}
+
+void Dealer::start_job(Job& job, std::shared_ptr<const protocol::Plan> plan) {
   const Order& leader_order = *job.orders[0];
   const Order& follower_order = *job.orders[1];
   job.generation = std::make_shared<Generation>();
@@ -295,9 +323,8 @@ void Dealer::start_job(Job& job) {
       leader_order.version_id,
       {leader_order.weight_mask_seed, follower_order.weight_mask_seed},
       leader_order.is_weight_mask_shared ? protocol::WeightUse::kRepeated : protocol::WeightUse::kOnce,
-      leader_order.plan_digest,
-      leader_order.link};
-  job.generation->version_description = std::move(job.version_description);
+      leader_order.plan_digest};
+  job.generation->plan = std::move(plan);
   job.generation->seeds = derive_bundle_seeds(leader_order, follower_order, random_);
   for (const Party party : {Party::kLeader, Party::kFollower}) {
     const Seed& seed = job.generation->seeds[get_party_index(party)];
@@ -319,10 +346,8 @@ void Dealer::run_job(Job& job) {
   auto generate_chunk = [generation = job.generation, cache = cache_, region = config_.region,
                          time = loop_.get_time()]() -> Result<Buffer> {
     if (!generation->generator) {
-      TWINFER_ASSIGN_OR_RETURN(const Material material,
-                               cache->load_material(generation->key, generation->version_description, time));
-      generation->plan = material.plan;
-      generation->generator.emplace(material.plan, material.weight_mask,
+      TWINFER_ASSIGN_OR_RETURN(const auto weight_mask, cache->load_mask(generation->key, *generation->plan, time));
+      generation->generator.emplace(generation->plan, weight_mask,
                                     generation->seeds[get_party_index(get_partner(region))],
                                     generation->seeds[get_party_index(region)], region);
     }
@@ -405,6 +430,12 @@ void Dealer::check_timeouts() {
       drop_link(link, status.get_error());
     }
   }
+  for (const Job& job : jobs_) {
+    if (job.is_awaiting_plan) {
+      report_progress(job);
+    }
+  }
+  const BackgroundWiper::Scope wiper_scope(wiper_);
   cache_->erase_unused_masks(loop_.get_time() - kUnusedMaskTimeout);
   loop_.post_after(Heartbeat::kInterval, lifetime_.bind_callback([this] { check_timeouts(); }));
 }

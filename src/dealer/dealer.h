@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/background_wiper.h"
 #include "base/deadline_pacer.h"
 #include "base/wakeup_timer.h"
 #include "config/node_config.h"
@@ -28,8 +29,9 @@ struct DealerCounters {
 
 class Dealer {
  public:
-  Dealer(config::DealerConfig config, EventLoop& loop, Executor& workers, transport::Network& network,
-         RandomSource& random);
+  // `planner` builds the plans, so that no other version's bundles wait for one.
+  Dealer(config::DealerConfig config, EventLoop& loop, Executor& workers, Executor& planner,
+         transport::Network& network, RandomSource& random);
 
   Status start_listening();
   // Applies a reloaded cluster file. A server whose pair id or party has changed loses its connection.
@@ -61,7 +63,6 @@ class Dealer {
   // The part of a job that worker tasks own, one task at a time.
   struct Generation {
     MaterialKey key;
-    std::string version_description;
     std::array<Seed, 2> seeds;
     std::shared_ptr<const protocol::Plan> plan;
     std::optional<protocol::BundleGenerator> generator;
@@ -75,9 +76,10 @@ class Dealer {
     std::string version_description;
     std::shared_ptr<Generation> generation;  // Null until the job starts.
     uint32_t chunk_count = 0;
-    // The sizes of the chunks that no task has started. Empty until the first chunk's task has loaded the plan.
+    // The sizes of the chunks that no task has started. Empty until the first chunk is sent.
     std::span<const size_t> remaining_chunk_bytes;
     bool is_running = false;
+    bool is_awaiting_plan = false;
     TimePoint due_time;
   };
   using JobIterator = std::list<Job>::iterator;
@@ -97,7 +99,9 @@ class Dealer {
   void schedule_jobs();
   bool is_next_chunk_due(uint32_t pair_id);
   bool take_supply_token();
-  void start_job(Job& job);
+  // Null until the plan is cached. Starts to build it, unless another one is being built.
+  std::shared_ptr<const protocol::Plan> request_plan(Job& job);
+  void start_job(Job& job, std::shared_ptr<const protocol::Plan> plan);
   void run_job(Job& job);
   void send_chunk(uint64_t sequence_number, Result<Buffer> chunk);
   void report_progress(const Job& job);
@@ -107,6 +111,7 @@ class Dealer {
   config::DealerConfig config_;
   EventLoop& loop_;
   Executor& workers_;
+  Executor& planner_;
   transport::Network& network_;
   RandomSource& random_;
   std::shared_ptr<MaterialCache> cache_;
@@ -116,7 +121,9 @@ class Dealer {
   std::list<Job> jobs_;  // In the order of arrival.
   uint64_t next_sequence_number_ = 0;
   size_t running_task_count_ = 0;
+  bool is_planning_ = false;
   TimePoint next_start_time_;
+  BackgroundWiper wiper_{loop_, workers_};
   WakeupTimer schedule_timer_{loop_, [this] { schedule_jobs(); }};
   DealerCounters counters_;
   Lifetime lifetime_;

@@ -23,6 +23,19 @@ config::Endpoint create_endpoint(identity::Role role, const std::string& organis
   return {{name, 7000}, {role, organisation, name}};
 }
 
+struct SlowExecutor final : Executor {
+  explicit SlowExecutor(EventLoop& event_loop) : loop(event_loop) {}
+  void submit(uint64_t /*priority*/, Task task) override {
+    ++task_count;
+    loop.post_after(task_duration, std::move(task));
+  }
+  size_t get_thread_count() const override { return 1; }
+
+  EventLoop& loop;
+  Duration task_duration{};
+  size_t task_count = 0;
+};
+
 class DealerTest : public ::testing::Test {
  protected:
   struct Server {
@@ -59,7 +72,7 @@ class DealerTest : public ::testing::Test {
         {.identity = endpoint.identity, .listen_address = endpoint.address, .cluster = cluster_},
         Party::kFollower,
         supply_limit_bundles_per_s};
-    dealer_ = std::make_unique<Dealer>(config, loop_, workers_, *dealer_network_, random_);
+    dealer_ = std::make_unique<Dealer>(config, loop_, workers_, planner_, *dealer_network_, random_);
     ASSERT_TRUE(dealer_->start_listening().is_ok());
     loop_.run_for(1s);
   }
@@ -97,6 +110,7 @@ class DealerTest : public ::testing::Test {
 
   testing::SimulatedEventLoop loop_;
   testing::SimulatedExecutor workers_{loop_};
+  SlowExecutor planner_{loop_};
   testing::SeededRandom random_{1};
   transport::testing::SimulatedInternet internet_{loop_};
   std::shared_ptr<const model::ModelVersion> version_ =
@@ -131,10 +145,9 @@ TEST_F(DealerTest, AWeightMaskThatChangesInMemoryFailsOneBundle) {
   ASSERT_TRUE(fetch_halves(0, request)[1]->is_ok());
   const MaterialKey key{.version_id = version_->id,
                         .weight_mask_seeds = {servers_[0].weight_mask_seed, servers_[1].weight_mask_seed},
-                        .plan_digest = std::string(model::view_as_text(plan_->digest)),
-                        .link = plan_->link};
-  const Material material = *dealer_->get_material_cache().load_material(key, version_->description, loop_.get_time());
-  std::const_pointer_cast<ring::Convolution>(material.weight_mask->load_layer(0))
+                        .plan_digest = std::string(model::view_as_text(plan_->digest))};
+  const auto weight_mask = *dealer_->get_material_cache().load_mask(key, *plan_, loop_.get_time());
+  std::const_pointer_cast<ring::Convolution>(weight_mask->load_layer(0))
       ->write_weights(0, RingArray::create_zeroed(512));
 
   request.bundle_id = BundleId::generate(random_);
@@ -315,8 +328,53 @@ TEST_F(DealerTest, PlanAboveTheMemoryLimitIsRefusedBeforeItIsBuilt) {
   const ring::WindowAxis axis{.size = 1024, .pad_begin = 512};
   nodes.push_back({"pool", model::MaxPool{{axis, axis}, 0, 8}, {0}, nodes[0].shape});
   const auto version = *model::create_version(manifest, {});
-  EXPECT_THAT(cache.load_material({version->id}, version->description, {}).get_error().message,
+  EXPECT_THAT(cache.build_plan(version->id, {}, version->description).get_error().message,
               HasSubstr("above the 16 MiB"));
+}
+
+TEST_F(DealerTest, ASlowPlanDelaysNoOtherVersionAndCountsAsProgress) {
+  ASSERT_TRUE(fetch_halves(0, create_request())[1]->is_ok());
+  planner_.task_duration = 20s;
+  BundleRequest request = create_request();
+  const auto version = *model::create_version(model::testing::build_residual_model(2, 128, 16).manifest, {});
+  request.version_id = version->id;
+  request.version_description = {version, &version->description};
+  request.plan = *protocol::create_plan(version->manifest.program);
+  std::array<Halves, 8> waiting;
+  for (Halves& halves : waiting) {
+    request.bundle_id = BundleId::generate(random_);
+    request_halves(0, request, halves);
+  }
+  loop_.run_for(10s);
+  EXPECT_LT(loop_.get_time() - servers_[0].source->get_progress_time("dealer"), 2s);
+  EXPECT_TRUE(fetch_halves(0, create_request())[1]->is_ok());
+  EXPECT_FALSE(waiting.front()[1]);
+  ASSERT_TRUE(wait_for_halves(waiting.back(), 12s));
+  EXPECT_TRUE(waiting.back()[1]->is_ok());
+  EXPECT_EQ(planner_.task_count, 2);
+}
+
+TEST_F(DealerTest, PlansUseTheMemoryThatWeightMasksLeave) {
+  constexpr size_t kLimitBytes = size_t{128} << 20;
+  MaterialCache cache(kLimitBytes);
+  model::Manifest manifest = version_->manifest;
+  const auto& nodes = manifest.program.nodes;
+  const ring::WindowAxis axis{.size = 7, .pad_begin = 3};
+  manifest.program.nodes.push_back({"pool", model::MaxPool{{axis, axis}, 0, 8}, {0}, nodes[0].shape});
+  const size_t plan_bytes = (*protocol::create_plan(manifest.program))->memory_bytes;
+  const size_t fitting_count = kLimitBytes / 8 * 5 / plan_bytes;
+  for (size_t index = 0; index <= fitting_count; ++index) {
+    manifest.name = fmt::format("model{}", index);
+    const auto version = *model::create_version(manifest, {});
+    ASSERT_TRUE(cache.build_plan(version->id, {}, version->description).is_ok());
+  }
+  EXPECT_EQ(cache.get_plan_digests().size(), fitting_count);
+
+  protocol::Plan large_plan = *plan_;
+  large_plan.weights_memory_bytes = kLimitBytes / 2;
+  const MaterialKey key{.plan_digest = std::string(model::view_as_text(plan_->digest))};
+  ASSERT_TRUE(cache.load_mask(key, large_plan, {}).is_ok());
+  EXPECT_EQ(cache.get_plan_digests().size(), kLimitBytes / 8 / plan_bytes);
 }
 
 TEST_F(DealerTest, HospitalIsDisconnected) {

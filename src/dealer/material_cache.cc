@@ -1,6 +1,7 @@
 #include "dealer/material_cache.h"
 
 #include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -28,28 +29,28 @@ MaterialCache::MaterialCache(size_t memory_limit_bytes)
     : max_byte_count_(get_max_mask_bytes(memory_limit_bytes)),
       max_plan_bytes_(protocol::get_max_plan_bytes(memory_limit_bytes)) {}
 
-Result<Material> MaterialCache::load_material(const MaterialKey& key, const std::string& version_description,
-                                              TimePoint time) {
-  TWINFER_ASSIGN_OR_RETURN(const auto plan, load_plan(key, version_description));
-  if (key.plan_digest != model::view_as_text(plan->digest)) {
+Result<std::shared_ptr<const protocol::DealerWeightMask>> MaterialCache::load_mask(const MaterialKey& key,
+                                                                                   const protocol::Plan& plan,
+                                                                                   TimePoint time) {
+  if (key.plan_digest != model::view_as_text(plan.digest)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the builds of the dealer and of the servers derive different plans for version {}",
                       key.version_id.to_hex());
   }
-  if (plan->weights_memory_bytes > max_byte_count_) {
+  if (plan.weights_memory_bytes > max_byte_count_) {
     return make_error(ErrorCode::kResourceExhausted,
                       "a weight mask of version {} takes {} bytes, above the {} bytes that the dealer's memory limit "
                       "leaves for weight masks",
-                      key.version_id.to_hex(), plan->weights_memory_bytes, max_byte_count_);
+                      key.version_id.to_hex(), plan.weights_memory_bytes, max_byte_count_);
   }
   const std::shared_ptr<MaskEntry> entry = key.weight_mask_use == protocol::WeightUse::kOnce
                                                ? std::make_shared<MaskEntry>()
-                                               : find_or_add_mask(key, plan->weights_memory_bytes, time);
+                                               : find_or_add_mask(key, plan.weights_memory_bytes, time);
   std::call_once(entry->expansion, [&] {
     entry->weight_mask = std::make_shared<const protocol::DealerWeightMask>(
-        *plan, key.weight_mask_seeds[0], key.weight_mask_seeds[1], key.weight_mask_use);
+        plan, key.weight_mask_seeds[0], key.weight_mask_seeds[1], key.weight_mask_use);
   });
-  return Material{plan, entry->weight_mask};
+  return entry->weight_mask;
 }
 
 void MaterialCache::erase_unused_masks(TimePoint time) {
@@ -83,10 +84,10 @@ std::map<ModelVersionId, model::Digest> MaterialCache::get_plan_digests() const 
   return digests;
 }
 
-std::shared_ptr<const protocol::Plan> MaterialCache::find_plan(const MaterialKey& key) {
+std::shared_ptr<const protocol::Plan> MaterialCache::find_plan(ModelVersionId version_id, const LinkProfile& link) {
   const std::lock_guard lock(mutex_);
   const auto position = std::ranges::find_if(
-      plans_, [&](const auto& entry) { return entry.first == key.version_id && entry.second->link == key.link; });
+      plans_, [&](const auto& entry) { return entry.first == version_id && entry.second->link == link; });
   if (position == plans_.end()) {
     return nullptr;
   }
@@ -94,23 +95,28 @@ std::shared_ptr<const protocol::Plan> MaterialCache::find_plan(const MaterialKey
   return position->second;
 }
 
-Result<std::shared_ptr<const protocol::Plan>> MaterialCache::load_plan(const MaterialKey& key,
-                                                                       const std::string& description) {
-  if (auto plan = find_plan(key)) {
-    return plan;
-  }
-  const std::lock_guard build_lock(build_mutex_);
-  if (auto plan = find_plan(key)) {
-    return plan;
-  }
-  TWINFER_ASSIGN_OR_RETURN(const auto version, model::parse_version(description, key.version_id));
+Status MaterialCache::build_plan(ModelVersionId version_id, const LinkProfile& link, const std::string& description) {
+  TWINFER_ASSIGN_OR_RETURN(const auto version, model::parse_version(description, version_id));
   TWINFER_ASSIGN_OR_RETURN(
-      auto plan, protocol::create_plan(version->manifest.program, protocol::Mode::kDealer, max_plan_bytes_, key.link));
+      auto plan, protocol::create_plan(version->manifest.program, protocol::Mode::kDealer, max_plan_bytes_, link));
   const std::lock_guard lock(mutex_);
-  plans_.emplace_front(key.version_id, plan);
+  plans_.emplace_front(version_id, std::move(plan));
+  evict_plans();
+  return {};
+}
+
+void MaterialCache::evict_plans() {
   size_t plan_bytes = 0;
-  plans_.remove_if([&](const auto& entry) { return (plan_bytes += entry.second->memory_bytes) > max_plan_bytes_; });
-  return plan;
+  plans_.remove_if([&](const auto& entry) {
+    plan_bytes += entry.second->memory_bytes;
+    const bool is_evicted = plan_bytes > max_plan_bytes_ + max_byte_count_ - byte_count_;
+    if (is_evicted &&
+        std::ranges::any_of(masks_, [&](const auto& mask) { return mask->key.version_id == entry.first; })) {
+      spdlog::warn("memory_limit_mib does not hold the plans of all versions in use; evicting that of version {}",
+                   entry.first.to_hex());
+    }
+    return is_evicted;
+  });
 }
 
 std::shared_ptr<MaterialCache::MaskEntry> MaterialCache::find_or_add_mask(const MaterialKey& key, size_t byte_count,
@@ -128,6 +134,7 @@ std::shared_ptr<MaterialCache::MaskEntry> MaterialCache::find_or_add_mask(const 
     masks_.front()->key = key;
     masks_.front()->byte_count = byte_count;
     byte_count_ += byte_count;
+    evict_plans();
   }
   masks_.front()->last_use_time = time;
   return masks_.front();

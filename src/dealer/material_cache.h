@@ -19,25 +19,25 @@ struct MaterialKey {
   std::array<Seed, 2> weight_mask_seeds;  // By party.
   protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
   std::string plan_digest;  // That the servers derived.
-  LinkProfile link;
-};
-
-struct Material {
-  std::shared_ptr<const protocol::Plan> plan;
-  std::shared_ptr<const protocol::DealerWeightMask> weight_mask;
 };
 
 // False if a dealer with `memory_limit_bytes` cannot hold the plan and one of its weight masks.
 bool fits_dealer_memory(const protocol::Plan& plan, size_t memory_limit_bytes);
 
-// Thread-safe. Concurrent loads of one key compute it once.
+// Thread-safe. Concurrent loads of one weight mask expand it once.
 class MaterialCache {
  public:
-  // Weight masks get half of the dealer's memory limit, and all plans together what one plan may take.
+  // Weight masks get half of the dealer's memory limit. The plans get what one plan may take, and what the masks leave.
   explicit MaterialCache(size_t memory_limit_bytes);
 
-  // Checks `version_description` against the key's version id, unless that version is cached.
-  Result<Material> load_material(const MaterialKey& key, const std::string& version_description, TimePoint time);
+  // Null unless it is cached.
+  std::shared_ptr<const protocol::Plan> find_plan(ModelVersionId version_id, const LinkProfile& link);
+  // Checks `description` against `version_id`, and caches the plan. It can take seconds, and the memory limit has room
+  // for one call at a time.
+  Status build_plan(ModelVersionId version_id, const LinkProfile& link, const std::string& description);
+  // Checks `plan` against the key's digest.
+  Result<std::shared_ptr<const protocol::DealerWeightMask>> load_mask(const MaterialKey& key,
+                                                                      const protocol::Plan& plan, TimePoint time);
   // Erases the weight masks whose last use was before `time`.
   void erase_unused_masks(TimePoint time);
   // The next load of its key expands it again.
@@ -55,14 +55,12 @@ class MaterialCache {
     std::shared_ptr<const protocol::DealerWeightMask> weight_mask;
   };
 
-  std::shared_ptr<const protocol::Plan> find_plan(const MaterialKey& key);
-  Result<std::shared_ptr<const protocol::Plan>> load_plan(const MaterialKey& key, const std::string& description);
   std::shared_ptr<MaskEntry> find_or_add_mask(const MaterialKey& key, size_t byte_count, TimePoint time);
   void erase_oldest_mask();
+  void evict_plans();
 
   const size_t max_byte_count_;
   const size_t max_plan_bytes_;
-  std::mutex build_mutex_;  // Held while a plan is built, which the event loop must not wait for.
   mutable std::mutex mutex_;
   // The most recently used entries are first.
   std::list<std::pair<ModelVersionId, std::shared_ptr<const protocol::Plan>>> plans_;

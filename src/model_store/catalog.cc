@@ -102,6 +102,12 @@ void ModelCatalog::add_version(std::shared_ptr<const StoredModel> model) {
   }
 }
 
+void ModelCatalog::replace_version(std::shared_ptr<const StoredModel> model) {
+  const ModelVersionId version_id = model->version->id;
+  versions_.at(version_id) = std::move(model);
+  notify_listeners();
+}
+
 void ModelCatalog::remove_version(ModelVersionId version_id) {
   if (versions_.erase(version_id) > 0) {
     notify_listeners();

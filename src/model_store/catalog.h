@@ -37,6 +37,10 @@ struct StoredModel {
   // An error if this server cannot supply the version, which may have been published in the other mode.
   Result<SupplyMemory> supply_memory = SupplyMemory();
 
+  // False for a version that was inactive at the server's start, until ShareStore replaces this entry. The plan is then
+  // empty, the sizes are 0 and `supply_memory` is an error.
+  bool is_planned = true;
+
   // What a load and one scan need.
   size_t get_first_scan_bytes() const {
     return loaded_bytes + (supply_memory.is_ok() ? supply_memory->minimum_bytes : 0);
@@ -94,6 +98,8 @@ class ModelCatalog {
   void add_change_listener(Callback<void()> listener);
 
   void add_version(std::shared_ptr<const StoredModel> model);
+  // Requires that the catalog has the version.
+  void replace_version(std::shared_ptr<const StoredModel> model);
   void remove_version(ModelVersionId version_id);
   // Requires that RecordSet::check_record() returned true.
   void put_record(model::VerifiedRecord record);

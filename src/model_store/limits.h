@@ -23,6 +23,8 @@ struct ModelStoreLimits {
   SupplyMeasurement measure_supply = [](const auto& /*model*/) { return SupplyMemory(); };
   // Whether a start builds the stored versions' plans on all cores, and so calls `measure_supply` concurrently.
   bool plans_in_parallel = false;
+  // Builds the plans of the inactive versions after the start. If it is null, the start waits for those too.
+  Executor* planner = nullptr;
   ModelCheck check_model = [](const StoredModels& /*models*/) { return Status(); };
   // The present limit for all chunks that are written or read. Called on the event loop.
   std::function<double()> get_transfer_bytes_per_s = [] { return HUGE_VAL; };

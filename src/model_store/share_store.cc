@@ -42,6 +42,44 @@ void ShareStore::add_loaded_share(const LoadedShare& share) {
   catalog_.add_version(share.model);
 }
 
+void ShareStore::plan_next_version() {
+  const auto get_rank = [this](const auto& entry) {
+    const StoredModel& model = *entry.second;
+    return std::tuple(model.is_planned, !catalog_.is_active(model), !pending_loads_.contains(entry.first),
+                      catalog_.find_retirement(*model.version) != nullptr);
+  };
+  const auto next = std::ranges::min_element(catalog_.get_versions(), {}, get_rank);
+  if (next == catalog_.get_versions().end() || next->second->is_planned) {
+    schedule_scrub();
+    return;
+  }
+  run_in_background(
+      *limits_.planner, 0, loop_,
+      [version = next->second->version, limits = limits_] { return plan_stored_model(version, limits); },
+      lifetime_.bind_callback(std::bind_front(&ShareStore::finish_planning, this, next->first)));
+}
+
+void ShareStore::finish_planning(ModelVersionId version_id, Result<std::shared_ptr<const StoredModel>> model) {
+  // The version may have been deleted meanwhile.
+  if (const auto stored = catalog_.find_version(version_id); stored != nullptr && !stored->is_planned) {
+    if (model.is_ok()) {
+      catalog_.replace_version(*std::move(model));
+    } else {
+      log_unserved_share(get_share_name(version_id), model.get_error());
+      share_byte_counts_.erase(version_id);
+      catalog_.remove_version(version_id);
+    }
+  }
+  for (auto& [pending_id, loads] : std::exchange(pending_loads_, {})) {
+    if (const auto stored = catalog_.find_version(pending_id); stored != nullptr && !stored->is_planned) {
+      pending_loads_[pending_id] = std::move(loads);
+    } else {
+      std::ranges::for_each(loads, [](Task& load) { load(); });
+    }
+  }
+  plan_next_version();
+}
+
 template <typename T>
 Callback<void(Result<T>)> ShareStore::pace_completion(size_t byte_count, Callback<void(Result<T>)> on_done) {
   return [this, byte_count, on_done = std::move(on_done)](Result<T> result) mutable {
@@ -171,6 +209,11 @@ void ShareStore::load_weights(ModelVersionId version_id,
     const std::shared_ptr<const StoredModel> stored = catalog_.find_version(version_id);
     if (stored == nullptr) {
       return make_error(ErrorCode::kUnavailable, "the server has no share of model version {}", version_id.to_hex());
+    }
+    if (!stored->is_planned) {
+      pending_loads_[version_id].emplace_back(
+          [=, this, on_done = std::move(on_done)]() mutable { load_weights(version_id, std::move(on_done)); });
+      return {};
     }
     auto read_weights = [stored, version_id, party = party_](ModelDisk& disk) -> ServedResult {
       TWINFER_ASSIGN_OR_RETURN(model::Parameters parameters, read_share_parameters(disk, version_id, party));

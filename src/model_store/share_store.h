@@ -20,8 +20,10 @@ class ShareStore {
       : loop_(loop), queue_(queue), party_(party), catalog_(catalog), limits_(limits) {}
 
   void add_loaded_share(const LoadedShare& share);
-  // Verifies one stored share per second, in the order of the ids above `previous_id`.
-  void schedule_scrub(std::optional<ModelVersionId> previous_id = std::nullopt);
+  // Call it once, after the start's shares are added. Builds their missing plans one at a time, and then verifies them.
+  void plan_next_version();
+  // Makes the version's missing plan the next one.
+  void prioritize_plan(ModelVersionId version_id) { pending_loads_.try_emplace(version_id); }
 
   // Reports how much of the share file, which has `byte_count` bytes, is already here. Verifies a stored file.
   void begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,
@@ -34,7 +36,7 @@ class ShareStore {
                      ProgressCallback on_done);
 
   // Reads and verifies the share file, unless a holder of an earlier result still has the weights. A version whose
-  // file is corrupt is not served until it is copied or published again.
+  // file is corrupt is not served until it is copied or published again. Waits for a missing plan.
   void load_weights(ModelVersionId version_id, Callback<void(Result<std::shared_ptr<const ServedModel>>)> on_done);
   // Null unless the weights are in memory.
   std::shared_ptr<const ServedModel> find_loaded_model(ModelVersionId version_id) const;
@@ -64,6 +66,9 @@ class ShareStore {
   // Delays `on_done` until `byte_count` more bytes are within the transfer rate.
   template <typename T>
   Callback<void(Result<T>)> pace_completion(size_t byte_count, Callback<void(Result<T>)> on_done);
+  // Verifies one stored share per second, in the order of the ids above `previous_id`.
+  void schedule_scrub(std::optional<ModelVersionId> previous_id = std::nullopt);
+  void finish_planning(ModelVersionId version_id, Result<std::shared_ptr<const StoredModel>> model);
   void evict_lru_upload();
   // The catalog keeps a version whose file fails, since a session may have its weights.
   void verify_stored_share(ModelVersionId version_id);
@@ -87,7 +92,8 @@ class ShareStore {
 
   std::map<ModelVersionId, size_t> share_byte_counts_;
   std::map<ModelVersionId, std::weak_ptr<const ServedModel>> loaded_models_;
-  std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
+  std::map<ModelVersionId, std::vector<Task>> pending_loads_;  // They wait for a plan.
+  std::map<ModelVersionId, size_t> upload_byte_counts_;        // Announced by begin_upload().
   std::map<ModelVersionId, TimePoint> upload_activity_times_;
   std::set<ModelVersionId> deleted_version_ids_;  // Their files are still on the disk.
   TimePoint transfer_end_time_;

@@ -39,7 +39,7 @@ void ModelStore::load_contents() {
         registers_.add_loaded_states(std::move(contents->registers));
         queue_.start_operations();
         catalog_.mark_loaded();
-        shares_.schedule_scrub();
+        shares_.plan_next_version();
       });
 }
 

@@ -71,12 +71,29 @@ Result<ShareFile> read_share_header(ModelDisk& disk, const std::string& name, si
 }
 
 Result<LoadedShare> plan_share(const ShareFile& file, const ModelStoreLimits& limits) {
-  TWINFER_ASSIGN_OR_RETURN(const StoredModel planned, plan_version(file.version, limits.mode, limits.plan));
-  return LoadedShare{create_stored_model(planned, limits.measure_supply), file.byte_count};
+  TWINFER_ASSIGN_OR_RETURN(auto model, plan_stored_model(file.version, limits));
+  return LoadedShare{std::move(model), file.byte_count};
 }
 
-void log_unserved_share(const std::string& name, const Error& error) {
-  spdlog::error("not serving {} until it is copied or published again: {}", name, error.message);
+// The records are unverified, so the result only orders the planning.
+std::set<ModelVersionId> list_activated_ids(const std::vector<wire::SignedRecord>& records) {
+  std::set<ModelVersionId> version_ids;
+  for (const wire::SignedRecord& signed_record : records) {
+    if (const auto record = model::parse_lifecycle_record(signed_record);
+        record.is_ok() && record->kind == model::RecordKind::kActivation) {
+      version_ids.insert(record->version_id);
+    }
+  }
+  return version_ids;
+}
+
+LoadedShare create_unplanned_share(const ShareFile& file) {
+  return {std::make_shared<const StoredModel>(
+              StoredModel{.version = file.version,
+                          .plan = std::make_shared<const protocol::Plan>(),
+                          .supply_memory = make_error(ErrorCode::kUnavailable, "the version has no plan yet"),
+                          .is_planned = false}),
+          file.byte_count};
 }
 
 std::vector<LoadedShare> plan_shares(const std::vector<ShareFile>& files, const ModelStoreLimits& limits) {
@@ -137,6 +154,16 @@ std::string encode_ballot_file(const wire::RegisterState& state) {
   return encode_checksummed_file(kBallotFormat, state.SerializeAsString());
 }
 
+Result<std::shared_ptr<const StoredModel>> plan_stored_model(std::shared_ptr<const model::ModelVersion> version,
+                                                             const ModelStoreLimits& limits) {
+  TWINFER_ASSIGN_OR_RETURN(const StoredModel planned, plan_version(std::move(version), limits.mode, limits.plan));
+  return create_stored_model(planned, limits.measure_supply);
+}
+
+void log_unserved_share(const std::string& name, const Error& error) {
+  spdlog::error("not serving {} until it is copied or published again: {}", name, error.message);
+}
+
 Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, const ModelStoreLimits& limits) {
   TWINFER_ASSIGN_OR_RETURN(const auto file, read_share_file(disk, name, party));
   return plan_share({name, file.second, file.first.version}, limits);
@@ -162,7 +189,12 @@ Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, const Mo
       spdlog::error("ignoring {}: {}", name, status.get_error().message);
     }
   }
-  contents.shares = plan_shares(share_files, limits);
+  const std::set<ModelVersionId> activated_ids = list_activated_ids(contents.records);
+  const auto deferred_begin = std::stable_partition(share_files.begin(), share_files.end(), [&](const ShareFile& file) {
+    return limits.planner == nullptr || activated_ids.contains(file.version->id);
+  });
+  contents.shares = plan_shares({share_files.begin(), deferred_begin}, limits);
+  std::transform(deferred_begin, share_files.end(), std::back_inserter(contents.shares), create_unplanned_share);
   return contents;
 }
 

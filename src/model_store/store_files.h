@@ -21,6 +21,12 @@ struct LoadedShare {
   size_t byte_count = 0;
 };
 
+// Builds the plan and measures the supply, which can take seconds.
+Result<std::shared_ptr<const StoredModel>> plan_stored_model(std::shared_ptr<const model::ModelVersion> version,
+                                                             const ModelStoreLimits& limits);
+
+void log_unserved_share(const std::string& name, const Error& error);
+
 // `name` begins with the version id that the file must have.
 Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, const ModelStoreLimits& limits);
 

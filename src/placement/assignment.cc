@@ -80,6 +80,34 @@ PairUsage* select_next_pair(const ModelReplicas& replicas) {
   return replicas.pair_ids.empty() ? std::ranges::max(replicas.candidates, {}, &PairUsage::get_free_bytes) : nullptr;
 }
 
+// The last free capacity can be on the only pair of `replicas`. Moves another model's replica there, and returns the
+// pair that it has left, or null. That model's pairs keep their number of failure domains.
+PairUsage* move_other_replica(const ModelReplicas& replicas, std::vector<ModelReplicas>& all_replicas) {
+  std::vector<PairUsage*> sources = replicas.candidates;
+  std::ranges::stable_sort(sources, {},
+                           [&](const PairUsage* usage) { return replicas.counts_by_domain[usage->domain_index]; });
+  for (PairUsage* source : sources) {
+    for (ModelReplicas& other : all_replicas) {
+      const size_t byte_count = std::max<size_t>(other.model->byte_count, 1);
+      if (!other.pair_ids.contains(source->pair->id) || source->get_free_bytes() + static_cast<int64_t>(byte_count) <
+                                                            static_cast<int64_t>(replicas.model->byte_count)) {
+        continue;
+      }
+      PairUsage* target = select_next_pair(other);
+      if (target != nullptr &&
+          (target->domain_index == source->domain_index || other.counts_by_domain[target->domain_index] == 0)) {
+        add_replica(other, *target);
+        source->used_bytes -= byte_count;
+        --other.counts_by_domain[source->domain_index];
+        other.pair_ids.erase(source->pair->id);
+        other.candidates.push_back(source);
+        return source;
+      }
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 uint64_t compute_affinity(std::string_view model_name, PairId pair_id) {
@@ -105,7 +133,11 @@ Assignment assign_models(std::vector<Model> models, std::vector<Pair> pairs) {
   }
   for (bool has_grown = true; std::exchange(has_grown, false);) {
     for (ModelReplicas& replicas : all_replicas) {
-      if (PairUsage* usage = select_next_pair(replicas)) {
+      PairUsage* usage = select_next_pair(replicas);
+      if (usage == nullptr && replicas.pair_ids.size() < kMinReplicaCount) {
+        usage = move_other_replica(replicas, all_replicas);
+      }
+      if (usage != nullptr) {
         add_replica(replicas, *usage);
         has_grown = true;
       }

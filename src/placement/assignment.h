@@ -43,6 +43,7 @@ struct Assignment {
 uint64_t compute_affinity(std::string_view model_name, PairId pair_id);
 
 // In each round, each model gets one more pair with free capacity, in the failure domain in which it has the fewest.
+// To get its second pair, a model may move another one's replica.
 // The rounds end when no model fits anywhere, so models that fit together are on all pairs. A model that fits nowhere
 // goes to the pair with the most free capacity, and a pair on which none fits takes the one with the fewest pairs. The
 // order of the inputs has no effect.

@@ -75,6 +75,13 @@ TEST(AssignmentTest, ReplicasFillEachPairAndDifferByAtMostOne) {
   }
 }
 
+TEST(AssignmentTest, EachModelHasTwoPairsInAFleetWithoutSpareCapacity) {
+  for (size_t pair_count = 4; pair_count <= 64; pair_count += 2) {
+    const Assignment assignment = assign_models(create_models(5 * pair_count / 2), create_pairs(pair_count, 500));
+    EXPECT_THAT(assignment.unfitting_names, IsEmpty()) << pair_count;
+  }
+}
+
 TEST(AssignmentTest, EachModelSpansTwoFailureDomains) {
   const Assignment assignment = assign_models(create_models(20), create_pairs(9, 500, 3));
   for (const auto& [name, pair_ids] : assignment.pair_ids) {

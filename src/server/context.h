@@ -1,6 +1,7 @@
 // What the parts of a server share. Everything here outlives them.
 #pragma once
 
+#include "base/background_wiper.h"
 #include "base/event_loop.h"
 #include "base/random.h"
 #include "config/node_config.h"
@@ -52,6 +53,7 @@ struct ServerContext {
   ledger::LedgerWriter& ledger_writer;
   Metrics& metrics;
   std::weak_ptr<pipeline::Trace> trace;  // Gets the engine's events until it expires.
+  BackgroundWiper wiper{loop, workers};
 
   bool is_leader() const { return config.location.party == Party::kLeader; }
   bool has_dealers() const { return get_mode(config.node.cluster) == protocol::Mode::kDealer; }

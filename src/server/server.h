@@ -35,6 +35,7 @@ struct ServerResources {
   supply::GenerationParameters generation_parameters;
   std::shared_ptr<usage::CounterStore> usage_store;  // Used on `usage_executor`. Null keeps no counts.
   bool plans_in_parallel = false;                    // See ModelStoreLimits. Simulations use no threads.
+  Executor* planner = nullptr;                       // See ModelStoreLimits.
 };
 
 // Created, used and destroyed on the loop's thread.

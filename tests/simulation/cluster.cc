@@ -92,7 +92,8 @@ void Cluster::start_server(size_t index) {
                     .failed_check_directory = node.failed_checks,
                     .failed_check_copy_directory = node.failed_check_copies,
                     .generation_parameters = server::testing::get_test_generation_parameters(),
-                    .usage_store = node.usage_store});
+                    .usage_store = node.usage_store,
+                    .planner = &process.model_executor});
 }
 
 void Cluster::kill_server(size_t index, DiskLoss disk_loss) {
@@ -129,8 +130,8 @@ void Cluster::start_dealer(size_t index) {
   config.node.memory_limit_bytes = dealer_memory_limit_bytes_;
   dealers_[index] = std::make_unique<DealerProcess>(environment_, entry.endpoint.identity, scenario_);
   DealerProcess& process = *dealers_[index];
-  process.dealer = std::make_unique<dealer::Dealer>(std::move(config), process.loop, process.workers, process.network,
-                                                    process.random);
+  process.dealer = std::make_unique<dealer::Dealer>(std::move(config), process.loop, process.workers, process.workers,
+                                                    process.network, process.random);
   TWINFER_CHECK(process.dealer->start_listening().is_ok());
 }
 

@@ -1,4 +1,5 @@
 // More models than one pair holds, on production servers and clients. See docs/internals/placement.md.
+#include "model/digest.h"
 #include "server/model_admission.h"
 #include "server/testing/pair_harness.h"
 #include "simulation/simulation_fixture.h"
@@ -168,6 +169,58 @@ TEST_F(PlacementTest, ThePoolsOfAFullPairLeaveTheMemoryForAStudy) {
       }
     }
   }
+}
+
+TEST_F(PlacementTest, AFullPairGeneratesLittleMoreThanItsScansUse) {
+  scenario_.dealer_count = 0;
+  scenario_.server.pool_bundle_count = 48;
+  scenario_.server.pool_triple_count = 96;
+  start_fleet(8);
+  Generator generator(1);
+  const auto run_studies = [&](size_t study_count) {
+    for (size_t index = 0; index < study_count; ++index) {
+      run_scans(names_[std::min(generator.draw_index(names_.size()), generator.draw_index(names_.size()))], 3);
+      simulation_->run_for(1s);
+    }
+  };
+  run_studies(30);
+  std::set<pipeline::JobId> triple_job_ids;
+  simulation_->get_environment().edit_payload = [&](const std::string& /*sender*/, const std::string& header,
+                                                    MutableBytes /*payload*/) {
+    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
+    const auto* job_id = frame.is_ok() ? std::get_if<pipeline::JobId>(&frame->flow) : nullptr;
+    if (job_id != nullptr && job_id->kind == pipeline::JobKind::kTriples) {
+      triple_job_ids.insert(*job_id);
+    }
+  };
+  run_studies(50);
+  simulation_->get_environment().edit_payload = nullptr;
+  EXPECT_THAT(static_cast<double>(triple_job_ids.size()) / (3 * 50), ::testing::DoubleNear(1, 0.2));
+}
+
+TEST_F(PlacementTest, OnlyTheLastPublicationOfAModelStaysPrefilled) {
+  start_simulation();
+  for (size_t count = 0; count < 2; ++count) {
+    ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kTiny, /*must_activate=*/false));
+    simulation_->run_for(5s);
+    EXPECT_EQ(get_load(0).versions_size(), 2);
+  }
+}
+
+// At the rate of 256 models within 30 s.
+TEST_F(PlacementTest, SmallModelsStartTogetherAfterARestart) {
+  constexpr size_t kModelCount = 64;
+  scenario_.dealer_count = 0;
+  start_simulation();
+  for (size_t index = 1; index < kModelCount; ++index) {
+    ASSERT_TRUE(simulation_->publish_model(fmt::format("model{}", index), ModelKind::kTiny, /*must_activate=*/true));
+  }
+  simulation_->get_cluster().kill_server(0, DiskLoss::kNone);
+  simulation_->get_cluster().start_server(0);
+  simulation_->run_for(30'000ms * kModelCount / 256);
+  const wire::LoadReport report = get_load(0);
+  EXPECT_EQ(std::ranges::count_if(report.versions(), [](const auto& load) { return load.bundle_count() > 0; }),
+            kModelCount);
 }
 
 TEST_F(PlacementTest, AReplacedVersionLeavesTheMemory) {

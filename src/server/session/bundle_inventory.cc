@@ -159,6 +159,7 @@ bool BundleInventory::abandon_preparation(ModelVersionId version_id) {
 }
 
 void BundleInventory::drop_revoked_bundles() {
+  const BackgroundWiper::Scope wiper_scope(session_.server.wiper);
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
       version.pool->drop_revoked_slots();
@@ -167,6 +168,7 @@ void BundleInventory::drop_revoked_bundles() {
 }
 
 Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
+  const BackgroundWiper::Scope wiper_scope(session_.server.wiper);
   update_demand();
   loader_.update_loaded_versions([this](ModelVersionId version_id) { return get_available_bytes(version_id); });
   update_plans(running_bundle_bytes);
@@ -193,7 +195,12 @@ void BundleInventory::update_demand() {
   consumed_bundles_per_s_ *= decay;
   for (auto& [version_id, version] : versions_) {
     version.supply_time_s *= decay;
+    const bool was_active = version.demand.is_active();
     version.demand.update_state(get_catalog_state(session_.server, version_id), decay, now);
+    // An eviction counts only in the state in which it happened.
+    if (!was_active && version.demand.is_active()) {
+      version.next_prefill_time = {};
+    }
   }
 }
 
@@ -336,20 +343,22 @@ size_t BundleInventory::count_starting_bytes(const SessionVersion& version) cons
 }
 
 // Without dealers, a large version's first weight mask and bundle occupy the cores and the link for seconds. Versions
-// therefore start together only while the link carries all of that within a report interval, so that a session's first
-// result does not wait for all of them. The prefill of an inactive version delays no other.
+// therefore start together only after the first one, and while the link carries all of that within a report interval.
+// The prefill of an inactive version delays no other.
 Status BundleInventory::prepare_weight_masks(const std::vector<SessionVersion*>& candidates) {
   const double max_bytes =
       session_.server.config.node.cluster.link.bandwidth_mbit_s * 1e6 / 8 * to_seconds(admission::kReportInterval);
   size_t starting_bytes = 0;
+  bool has_started_version = false;
   for (const auto& [version_id, version] : versions_) {
     starting_bytes += count_starting_bytes(version);
+    has_started_version |= version.pool != nullptr && !version.pool->is_cold() && !version.pool->is_starting();
   }
   for (const SessionVersion* version : candidates) {
     VersionPool& pool = *version->pool;
     const bool is_cold = pool.is_cold();
     if (session_.server.has_dealers() || !is_cold || starting_bytes == 0 ||
-        static_cast<double>(starting_bytes + get_start_bytes(pool)) <= max_bytes) {
+        (has_started_version && static_cast<double>(starting_bytes + get_start_bytes(pool)) <= max_bytes)) {
       TWINFER_RETURN_IF_ERROR(pool.prepare_weight_masks(version->plan.target_slot_count));
       starting_bytes += is_cold ? count_starting_bytes(*version) : 0;
     }
@@ -391,7 +400,8 @@ Status BundleInventory::order_bundles() {
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
       version.pool->drop_timed_out_slots();
-      if (version.pool->get_slot_count() < version.plan.target_slot_count && !arbiter_.lacks_prefill_memory(version)) {
+      if (version.pool->get_slot_count() < version.plan.target_slot_count && !arbiter_.lacks_prefill_memory(version) &&
+          !arbiter_.must_wait_for_wiper(*version.pool)) {
         candidates.push_back(&version);
       }
     }

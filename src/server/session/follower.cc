@@ -51,6 +51,7 @@ void Follower::submit_attempt(std::unique_ptr<Attempt> attempt) {
 }
 
 Status Follower::handle_message(const wire::PeerMessage& message) {
+  const BackgroundWiper::Scope wiper_scope(session_.server.wiper);
   switch (message.kind_case()) {
     case wire::PeerMessage::kVersionIdToLoad:
       return load_version(message.version_id_to_load());
@@ -119,14 +120,16 @@ void Follower::drop_revoked_halves() {
 
 void Follower::report_load(wire::LoadReport& report) const {
   report.set_queued_scan_count(static_cast<uint32_t>(attempts_.size()));
-  for (const auto& model : models_) {
-    wire::VersionLoad& load = *report.add_versions();
-    load.set_version_id(model.first.to_bytes());
-    load.set_bundle_count(static_cast<uint32_t>(std::ranges::count_if(
-        slots_, [&](const auto& slot) { return slot.second.version_id == model.first && slot.second.half; })));
-    load.set_triple_count(static_cast<uint32_t>(std::ranges::count_if(slots_, [&](const auto& slot) {
-      return slot.second.version_id == model.first && slot.second.has_only_triples;
-    })));
+  std::map<ModelVersionId, wire::VersionLoad*> loads;
+  for (const auto& [version_id, model] : models_) {
+    loads.emplace_hint(loads.end(), version_id, report.add_versions())->second->set_version_id(version_id.to_bytes());
+  }
+  for (const auto& [bundle_id, slot] : slots_) {
+    if (const auto entry = loads.find(slot.version_id); entry != loads.end()) {
+      wire::VersionLoad& load = *entry->second;
+      load.set_bundle_count(load.bundle_count() + (slot.half ? 1 : 0));
+      load.set_triple_count(load.triple_count() + (slot.has_only_triples ? 1 : 0));
+    }
   }
 }
 
@@ -154,10 +157,11 @@ Status Follower::load_version(std::string_view id_bytes) {
     session_.link.send_control_message(message);
     return {};
   }
-  message.mutable_version_outcome()->set_plan_digest(stored->plan->digest.data(), stored->plan->digest.size());
   load_session_model(session_, version_id,
                      lifetime_.bind_callback([this, version_id, message](Result<SessionModel> model) mutable {
                        if (model.is_ok()) {
+                         const model::Digest& digest = (*model)->served->plan->digest;
+                         message.mutable_version_outcome()->set_plan_digest(digest.data(), digest.size());
                          models_[version_id] = *std::move(model);
                        } else {
                          *message.mutable_version_outcome()->mutable_error() = encode_error(model.get_error());

@@ -28,6 +28,11 @@ class MemoryArbiter {
   void record_free_bytes();
   // The least free memory of the last one to two minutes, and since the last unloading.
   size_t get_min_free_bytes() const { return std::min(min_free_bytes_[0], min_free_bytes_[1]); }
+  // Dropped bundles keep their memory until they are wiped.
+  bool must_wait_for_wiper(const VersionPool& pool) const {
+    const size_t pending_bytes = session_.server.wiper.get_pending_bytes();
+    return pending_bytes > 0 && memory_.get_free_bytes() < pending_bytes + pool.get_next_scan_bytes();
+  }
   bool lacks_prefill_memory(const SessionVersion& version) const;
   // The prefill of a version that is being activated lacks memory, and none can be reclaimed.
   bool is_activation_blocked() const { return is_activation_blocked_; }

@@ -40,11 +40,12 @@ VersionLoader::VersionLoader(const SessionContext& session, MemoryBudget& memory
 
 void VersionLoader::update_stored_versions() {
   for (const auto& [version_id, served] : session_.server.catalog.get_versions()) {
-    if (const auto [entry, is_new] = versions_.try_emplace(version_id); is_new) {
+    const auto [entry, is_new] = versions_.try_emplace(version_id);
+    if (entry->second.model_reservation.get_total_bytes() != served->byte_count) {
       entry->second.model_reservation = memory_.reserve_bytes({served->byte_count, 0});
-      if (has_read_catalog_ && session_.server.placement.is_placed(served->version->manifest.name)) {
-        record_publication(*served);
-      }
+    }
+    if (is_new && has_read_catalog_ && session_.server.placement.is_placed(served->version->manifest.name)) {
+      record_publication(*served);
     }
   }
   has_read_catalog_ = true;
@@ -144,6 +145,12 @@ void VersionLoader::update_loaded_versions(const std::function<size_t(ModelVersi
     }
     const auto stored = session_.server.catalog.find_version(version_id);
     if (stored == nullptr || version.is_loading || session_.server.loop.get_time() < version.next_load_time) {
+      continue;
+    }
+    if (!stored->is_planned) {
+      if (version.demand.is_in_use()) {
+        session_.server.model_store.get_shares().prioritize_plan(version_id);
+      }
       continue;
     }
     const size_t available_bytes = get_available_bytes(version_id);

@@ -1,6 +1,7 @@
 // Both servers load a version at once, and either load may fail.
 #include <gtest/gtest.h>
 
+#include "base/buffer_cache.h"
 #include "model_store/store_files.h"
 #include "server/testing/pair_fixture.h"
 
@@ -30,6 +31,35 @@ TEST_P(VersionLoaderTest, ThePartnerOfAServerWithAnUnreadableShareReleasesItsWei
   harness_->get_model_disk(GetParam()).unreadable_name.clear();
   wait_for_capacity(version_id_);
   expect_service();
+}
+
+TEST_P(VersionLoaderTest, AWorkerWipesThePoolOfAnUnloadedVersion) {
+  model_ = model::testing::build_residual_model(1, 128, 64);
+  start_pair();
+  run_for(10s);
+  Server& server = harness_->get_server(GetParam());
+  const size_t bundle_bytes = server.get_catalog().find_version(version_id_)->supply_memory->bundle_bytes;
+  ASSERT_GE(harness_->get_pool_bundle_count(), 8);
+  harness_->get_server(Party::kLeader).get_model_store().get_shares().delete_version(version_id_);
+  // The most that one task of the server's loop frees.
+  size_t max_freed_bytes = 0;
+  size_t allocated_bytes = get_buffer_cache().get_usage().allocated_bytes;
+  const size_t initial_bytes = allocated_bytes;
+  int previous_count = server.report_load().versions(0).bundle_count();
+  harness_->get_loop().run_until(
+      [&] {
+        const wire::LoadReport report = server.report_load();
+        const int count = report.versions().empty() ? 0 : static_cast<int>(report.versions(0).bundle_count());
+        const size_t previous_bytes = std::exchange(allocated_bytes, get_buffer_cache().get_usage().allocated_bytes);
+        if (count < std::exchange(previous_count, count)) {
+          max_freed_bytes = std::max(max_freed_bytes, previous_bytes - std::min(previous_bytes, allocated_bytes));
+        }
+        return false;
+      },
+      1s);
+  EXPECT_EQ(previous_count, 0);
+  EXPECT_LT(max_freed_bytes, bundle_bytes / 4);
+  EXPECT_LT(allocated_bytes + 8 * bundle_bytes, initial_bytes);
 }
 
 }  // namespace

@@ -82,8 +82,8 @@ void PairHarness::start_dealer(size_t index) {
   kill_dealer(index);
   dealers_[index] = std::make_unique<DealerProcess>(loop_, internet_, entry.endpoint);
   DealerProcess& process = *dealers_[index];
-  process.dealer =
-      std::make_unique<dealer::Dealer>(std::move(config), process.loop, process.workers, *process.network, random_);
+  process.dealer = std::make_unique<dealer::Dealer>(std::move(config), process.loop, process.workers, process.workers,
+                                                    *process.network, random_);
   TWINFER_CHECK(process.dealer->start_listening().is_ok());
 }
 
