@@ -226,6 +226,62 @@ TEST_F(FleetEventTest, NoisyHostsCauseFewSecondAttempts) {
   EXPECT_LE(outcome.attempts_per_result, 1.01);
 }
 
+// The fleet of bench/fleet/slow_hosts.py. Without pings and hedges, each case has a p99 above 3.4 s.
+class SlowHostTest : public ::testing::Test {
+ protected:
+  void expect_timely_scans(double max_attempts_per_result) const {
+    const FleetOutcome outcome = simulate_fleet(scenario_, kSeedCount);
+    expect_p99_within_target(outcome);
+    EXPECT_LE(outcome.attempts_per_result, max_attempts_per_result);
+  }
+
+  // A scan takes 2 s at this round trip.
+  FleetScenario scenario_{.mode = {0.74, 1e6, 0.4e6, 6, 4, 144},
+                          .pair_count = 24,
+                          .round_trip_s = 0.058,
+                          .slowness = {.slow_fraction = 0.2},
+                          .scans_per_s = 7.44,
+                          .duration_s = 200,
+                          .measure_start_s = 0};
+};
+
+TEST_F(SlowHostTest, ServersStallInEpisodes) { expect_timely_scans(1.1); }
+
+TEST_F(SlowHostTest, OnlyWorkersStall) {
+  scenario_.slowness.stops_event_loop = false;
+  expect_timely_scans(1.1);
+}
+
+TEST_F(SlowHostTest, OnlyFollowersStall) {
+  scenario_.slowness = {.slow_fraction = 0.35, .affects_leader = false};
+  expect_timely_scans(1.1);
+}
+
+TEST_F(SlowHostTest, HostsStallRarelyAndForLong) {
+  scenario_.slowness = {.slow_fraction = 0.2, .episode_s = 60, .stall_s = 0.4, .stopped_fractions = {0.3, 0.6}};
+  expect_timely_scans(1.1);
+}
+
+// No ping shows these, and the pairs never have a fast profile.
+TEST_F(SlowHostTest, AQuarterOfThePairsIsSlowFromTheStart) {
+  for (const auto& [kind, factor] :
+       {std::pair(FaultKind::kSlowCpu, 6.0), {FaultKind::kSlowLink, 10.0}, {FaultKind::kLongRoundTrip, 2.3}}) {
+    scenario_ = {.mode = kWithDeepPool, .pair_count = 24, .scans_per_s = 7.44, .duration_s = 300, .measure_start_s = 0};
+    for (size_t index = 0; index < 6; ++index) {
+      scenario_.faults.push_back({kind, 0, scenario_.duration_s, factor, index});
+    }
+    expect_timely_scans(1.1);
+  }
+}
+
+// 92% of the generation's capacity.
+TEST_F(FleetEventTest, BusyPairsAreNotMistakenForSlowOnes) {
+  scenario_ = {.mode = kWithDeepPool, .pair_count = 12, .noise_fraction = 0.15, .scans_per_s = 16.5, .duration_s = 300};
+  const FleetOutcome outcome = simulate_fleet(scenario_, 8);
+  expect_p99_within_target(outcome);
+  EXPECT_LE(outcome.attempts_per_result, 1.02);
+}
+
 TEST_F(FleetEventTest, EveryPairServesAfterAFlood) {
   scenario_.flood_scans_per_s = 256;
   scenario_.flood_end_s = 70;
