@@ -224,9 +224,10 @@ class InferRun {
             result.fields = describe_response(scan, version_->manifest, response, result.latency);
           }
           if (response.status == client::RequestStatus::kRefused) {
-            refused_scans_.push_back(
-                {index, start_time, earlier_success_count, std::move(result.fields),
-                 response.attempt_count == 0 ? std::optional(response.result.get_error()) : std::nullopt});
+            refused_scans_.push_back({index, start_time, earlier_success_count, std::move(result.fields),
+                                      response.attempt_count == 0 && !response.had_ready_pair
+                                          ? std::optional(response.result.get_error())
+                                          : std::nullopt});
             settle_refused_scans();
             return;
           }

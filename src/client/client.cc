@@ -16,6 +16,9 @@ constexpr Duration kRefusalTimeout = 1s;
 constexpr Duration kFailureRetryDelay = 200ms;
 // About the interval at which servers and clients reconnect.
 constexpr Duration kOutageRetryDelay = 1s;
+// Longer than a handshake. A client that reaches no server for this long tries all pairs, since a handshake with a
+// silent one takes 5 s to fail.
+constexpr Duration kSearchDelay = 2s;
 // Well below the grace period in which a server of release 0.2.0 waits for a report.
 constexpr Duration kPendingVersionReportInterval = 1s;
 
@@ -259,7 +262,16 @@ void Client::update_channels() {
     }
   }
   pool_.set_required_channels(placements_.take_required_channels());
-  pool_.update_channels(requests_.size(), resolver_.needs_more_pairs());
+  const TimePoint now = loop_.get_time();
+  const bool has_demand =
+      !requests_.empty() || resolver_.is_resolving() || (pending_versions_ && !pending_versions_->empty());
+  if (pool_.has_ready_pair()) {
+    ready_time_ = now;
+  }
+  if (!has_demand || ready_time_ == now || !pool_.list_reachable_servers().empty()) {
+    search_time_ = now + kSearchDelay;
+  }
+  pool_.update_channels(requests_.size(), resolver_.needs_more_pairs() || now >= search_time_);
 }
 
 void Client::run_periodic_checks() {
@@ -296,6 +308,23 @@ void Client::route_requests() {
   }
 }
 
+// For how long a slow model's scan may yield to faster ones.
+Duration Client::get_yield_duration(const PendingRequest& pending, const Attempt& attempt) {
+  const admission::PairLoad load =
+      attempt.get_channel().get_state(pending.request.version->id).load.value_or(admission::PairLoad());
+  return admission::kYieldTargetRatio * std::max(load.target - admission::kDefaultLatencyTarget, Duration::zero());
+}
+
+Duration Client::get_timeout_extension() const {
+  Duration extension{};
+  for (const auto& [attempt_id, entry] : open_attempts_) {
+    extension =
+        std::max(extension, get_yield_duration(requests_.at(entry.request_index), *entry.attempt) +
+                                std::min<Duration>(entry.attempt->get_transfer_duration(), wire::kMaxTransferDuration));
+  }
+  return extension;
+}
+
 void Client::check_expiry(PendingRequest& pending) {
   if (pending.attempts.empty()) {
     if (loop_.get_time() >= pending.deadline || is_version_deleted(pending)) {
@@ -309,10 +338,7 @@ void Client::check_expiry(PendingRequest& pending) {
   Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout) +
                      std::min<Duration>(attempt->get_transfer_duration(), wire::kMaxTransferDuration);
   if (is_accepted && loop_.get_time() - pending.submission_time >= timeout) {
-    const admission::PairLoad load =
-        attempt->get_channel().get_state(pending.request.version->id).load.value_or(admission::PairLoad());
-    timeout +=
-        admission::kYieldTargetRatio * std::max(load.target - admission::kDefaultLatencyTarget, Duration::zero());
+    timeout += get_yield_duration(pending, *attempt);
   }
   if (loop_.get_time() - pending.submission_time >= timeout) {
     finish_request(pending, make_error(ErrorCode::kDeadlineExceeded, "pair {} did not {} the scan within {} s", pair_id,
@@ -398,6 +424,23 @@ bool Client::has_stalled_upload(PairId pair_id) const {
   return channel.get_upload_window().is_stalled() || channel.has_slow_download();
 }
 
+// A second attempt is outside the budget, so that a stalled attempt cannot exclude it. Beside one that progresses,
+// large shares would delay the result by more than a faster pair can gain.
+bool Client::can_transfer_shares(const PendingRequest& pending) const {
+  const model::ModelVersion& version = *pending.request.version;
+  const size_t byte_count = get_upload_bytes(version) + get_download_bytes(version);
+  if (pending.attempts.empty()) {
+    return transfer_budget_.can_reserve(version.id, byte_count);
+  }
+  return std::ranges::all_of(pending.attempts, [&](const auto& entry) {
+    const Attempt& attempt = *entry.second;
+    return (transfer_budget_.is_duplicate_cheap(byte_count) &&
+            attempt.get_transfer_duration() <= UploadWindow::kSlowUploadDuration) ||
+           get_health(pending.index, entry.first) == admission::AttemptHealth::kStalled ||
+           (!attempt.is_accepted() && has_slow_path(attempt.get_channel()));
+  });
+}
+
 bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
   const PendingRequest& pending = requests_.at(index);
   const TimePoint now = loop_.get_time();
@@ -406,12 +449,7 @@ bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
                               ? pending.request.pair_id == pair_id
                               : (!checked_pair_ids_ || checked_pair_ids_->contains(pair_id)) &&
                                     placements_.is_eligible(pair_id, *pending.request.version, get_wait_time(pending));
-  const model::ModelVersion& version = *pending.request.version;
-  // A stalled attempt must not keep its own second attempt out of the budget.
-  const bool fits_budget =
-      !pending.attempts.empty() ||
-      transfer_budget_.can_reserve(version.id, get_upload_bytes(version) + get_download_bytes(version));
-  return now < pending.deadline && is_allowed && fits_budget &&
+  return now < pending.deadline && is_allowed && can_transfer_shares(pending) &&
          (retry_time == pending.earliest_retry_times.end() || retry_time->second <= now);
 }
 
@@ -532,6 +570,7 @@ void Client::finish_request(PendingRequest& pending, Result<OutputShares> output
                        .attempt_count = uint32_t(pending.summaries.size()),
                        .attempts = std::move(pending.summaries),
                        .pair_id = pending.last_pair_id,
+                       .had_ready_pair = ready_time_ >= pending.submission_time || pool_.has_ready_pair(),
                        .usage = std::move(pending.usage)};
   if (!output.is_ok()) {
     response.is_version_deleted = is_version_deleted(pending);

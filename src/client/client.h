@@ -78,6 +78,7 @@ struct Response {
   // The error is final: the vendor signed the version's forced retirement. Without this flag, kNotFound only means that
   // the pairs that were tried lack the version.
   bool is_version_deleted = false;
+  bool had_ready_pair = false;  // At some time during the request, though perhaps without capacity for it.
   std::optional<wire::StoredUsageCounter> usage;  // Of a success. See FleetReporter::count_request().
 };
 
@@ -132,6 +133,9 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void set_submission_listener(SubmissionListener listener) { submission_listener_ = std::move(listener); }
   // One for each open request.
   std::vector<std::shared_ptr<const model::ModelVersion>> list_requested_versions() const;
+
+  // The longest time that an open request may take beyond its deadline and ClientOptions::completion_timeout.
+  Duration get_timeout_extension() const;
 
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);
@@ -190,6 +194,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // Requests that are submitted in one task are routed together.
   void request_routing();
   void route_requests();
+  static Duration get_yield_duration(const PendingRequest& pending, const Attempt& attempt);
+  bool can_transfer_shares(const PendingRequest& pending) const;
   void check_expiry(PendingRequest& pending);
   bool is_version_deleted(const PendingRequest& pending) const;
   Error explain_expiry(const PendingRequest& pending) const;
@@ -220,6 +226,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   std::map<ModelVersionId, Error> capacity_errors_;
   std::optional<std::vector<std::shared_ptr<const model::ModelVersion>>> pending_versions_;
   TimePoint next_report_time_;
+  TimePoint ready_time_ = TimePoint::min();   // The last one at which a pair was ready.
+  TimePoint search_time_ = TimePoint::max();  // From then on, the pool has all pairs.
   ScanListener scan_listener_;
   SubmissionListener submission_listener_;
   std::optional<std::set<PairId>> checked_pair_ids_;

@@ -680,6 +680,33 @@ TEST_F(ClientTest, FindsTheSurvivingPairs) {
   EXPECT_EQ(wait_for_responses(2s).status, RequestStatus::kSucceeded);
 }
 
+TEST_F(ClientTest, NewClientFindsTwoSurvivorsAmongSilentPairs) {
+  start_fleet(64);
+  for (const config::PairEntry& pair : std::span(entries_).subspan(2)) {
+    for (const config::Endpoint& server : pair.servers) {
+      internet_.set_isolated(server.identity.name, true);
+    }
+  }
+  for (int index = 0; index < 8; ++index) {
+    client_ = *Client::create(loop_, *network_, random_, verifier_, entries_);
+    ASSERT_TRUE(resolve_model("tiny").is_ok());
+    submit_scan(1s);
+    EXPECT_EQ(wait_for_responses(2s).status, RequestStatus::kSucceeded);
+  }
+}
+
+TEST_F(ClientTest, RefusalSaysWhetherAPairWasReady) {
+  start_fleet(1);
+  pairs_[0]->bundle_count = 0;
+  for (const bool is_ready : {true, false}) {
+    pairs_[0]->is_ready = is_ready;
+    loop_.run_for(200ms);
+    submit_scan(500ms);
+    EXPECT_EQ(wait_for_responses(1s).attempt_count, 0);
+    EXPECT_EQ(responses_.back().had_ready_pair, is_ready);
+  }
+}
+
 TEST_F(ClientTest, FinishesAttemptsOnARemovedPair) {
   const size_t first_index = start_first_attempt();
   ASSERT_TRUE(client_->set_pairs({entries_[1 - first_index]}).is_ok());

@@ -20,6 +20,7 @@
 // a majority of the fleet's servers have answered without it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -69,6 +70,9 @@ class ModelResolver {
   // Whether a resolution has waited for kSearchDelay because the connected servers lack the version's share, or
   // they are too few to refute an unconfirmed record or to deny a name.
   bool needs_more_pairs() const;
+  bool is_resolving() const {
+    return std::ranges::any_of(entries_, [](const auto& item) { return item.second.resolution.has_value(); });
+  }
   void handle_answer(const Server& server, const wire::ModelAnswer& answer, Bytes description);
   // Exchanges the records of `version` with a server that does not hold it.
   void exchange_records(const Server& server, const model::ModelVersion& version) const;

@@ -16,6 +16,7 @@ class TransferBudget {
   // The budget is this minimum, which takes 54 s at 5 Mbit/s, plus what the link has carried in kMeasurementDuration.
   static constexpr size_t kMinBytes = size_t{32} << 20;
   static constexpr Duration kMeasurementDuration = std::chrono::seconds(15);
+  static constexpr size_t kMinDuplicateBytes = size_t{2} << 20;
 
   explicit TransferBudget(EventLoop& loop) : loop_(loop) {}
 
@@ -24,6 +25,11 @@ class TransferBudget {
     const auto entry = reserved_bytes_.find(version_id);
     return entry == reserved_bytes_.end() || entry->second + byte_count <= kMinBytes ||
            static_cast<double>(entry->second + byte_count) <= kMinBytes + get_recent_bytes();
+  }
+  // Whether a second transfer of `byte_count` bytes is likely to take at most about a second.
+  bool is_duplicate_cheap(size_t byte_count) const {
+    return static_cast<double>(byte_count) <=
+           kMinDuplicateBytes + get_recent_bytes() / to_seconds(kMeasurementDuration);
   }
   void reserve_bytes(ModelVersionId version_id, size_t byte_count) { reserved_bytes_[version_id] += byte_count; }
   void release_bytes(ModelVersionId version_id, size_t byte_count) {

@@ -61,8 +61,10 @@ void Simulation::check_transfers(const Transfers& transfers) {
     other.submit_scan(admission::kDefaultLatencyTarget, admission::Priority::kLive);
     run_for(kSmallScanInterval);
   }
+  // A lagging scan may get a second attempt if its shares are small.
+  const size_t max_evaluation_count = scan_bytes <= 2 * client::TransferBudget::kMinDuplicateBytes ? 2 : 1;
   for (const RequestRecord& record : slow.get_history()) {
-    if (record.status != client::RequestStatus::kSucceeded || record.accepted_attempt_count != 1) {
+    if (record.status != client::RequestStatus::kSucceeded || record.accepted_attempt_count > max_evaluation_count) {
       checker.report_violation(promise::kProgress,
                                fmt::format("a large scan had {} attempts, of which {} were accepted: {}",
                                            record.attempt_count, record.accepted_attempt_count, record.error_message));

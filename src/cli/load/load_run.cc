@@ -84,7 +84,19 @@ void LoadRun::submit_due_requests() {
         [this, &record](const client::VersionResult& version) { submit_request(record, version); });
   }
   loop.post_after(deadline_ + kClientOptions.completion_timeout + 2 * client::ModelResolver::kResolveTimeout,
-                  [&loop] { loop.request_stop(); });
+                  [this] { stop_after_extension(Duration::zero()); });
+}
+
+void LoadRun::stop_after_extension(Duration elapsed_extension) {
+  Duration extension{};
+  for (const auto& [hospital, client] : clients_) {
+    extension = std::max(extension, client->get_timeout_extension());
+  }
+  if (extension <= elapsed_extension) {
+    runtime_.get_loop().request_stop();
+    return;
+  }
+  runtime_.get_loop().post_after(extension - elapsed_extension, [this, extension] { stop_after_extension(extension); });
 }
 
 void LoadRun::submit_request(RequestRecord& record, const client::VersionResult& version) {

@@ -29,6 +29,8 @@ class LoadRun {
 
  private:
   void submit_due_requests();
+  // Stops the loop once the clients' timeouts for slow models and slow links have also passed.
+  void stop_after_extension(Duration elapsed_extension);
   void submit_request(RequestRecord& record, const client::VersionResult& version);
   void finish_request(RequestRecord& record, client::Response response);
 
