@@ -98,8 +98,10 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       client_(std::move(client)),
       pair_update_cache_(cluster_owner),
       record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),
-      canary_service_(loop, disk_executor, *client_, spool_, metrics, config.canary_fraction,
-                      get_cache_directory().empty() ? config.spool.data_directory : get_cache_directory()),
+      canary_service_(
+          loop, disk_executor, *client_, spool_, metrics, config.canary_fraction,
+          list_verdict_copy_files(config.spool.tombstone_file,
+                                  get_cache_directory().empty() ? config.spool.data_directory : get_cache_directory())),
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, *request_log_, telemetry_),

@@ -179,6 +179,38 @@ def test_a_restored_spool_gives_a_dropped_pair_no_scan(twinfer_binary, run_twinf
         wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})
 
 
+def test_a_verdict_outlasts_a_restore_without_a_cache_directory(twinfer_binary, run_twinfer, tmp_path, monkeypatch):
+    """The pair is right again after the restore, as with an intermittent fault, so no canary would drop it."""
+    monkeypatch.delenv("CACHE_DIRECTORY", raising=False)
+    model, scan = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1) / "000.png"
+    flags = ["--dealers", 1, "--gateways", 1, "--round-trip-ms", 2]
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 3, flags, tap_arguments=None) as cluster:
+        gateway, (version,) = Gateway(cluster), cluster.model_files
+        server_names = get_server_names(FAULTY_PAIR)
+        node_files = [cluster.get_node_directory(name) / "node.toml" for name in server_names]
+        original_texts = [path.read_text() for path in node_files]
+        cluster.stop_nodes([*server_names, "gateway0"], signal.SIGKILL)
+        shutil.copytree(gateway.data_directory, tmp_path / "backup")
+        cluster.insert_tap(FAULTY_PAIR, ["--flip-scan-bits"])
+        cluster.restart_nodes([*server_names, "gateway0"])
+
+        def has_stored_verdict():
+            gateway.send_request("/v1/models/linear/infer", scan.read_bytes())
+            return gateway.send_request("/v1/canaries").json == {"verdicts": verdicts}
+
+        verdicts = [{"pair_id": FAULTY_PAIR, "verdict": "dropped", "model_version": version}]
+        wait_until(has_stored_verdict, 120)
+        cluster.stop_nodes([*server_names, "gateway0"], signal.SIGKILL)
+        for path, text in zip(node_files, original_texts, strict=True):
+            path.write_text(text)
+        shutil.rmtree(gateway.data_directory)
+        shutil.copytree(tmp_path / "backup", gateway.data_directory)
+        cluster.restart_nodes([*server_names, "gateway0"])
+        wait_until(
+            lambda: FAULTY_PAIR in [item["pair_id"] for item in gateway.send_request("/v1/canaries").json["verdicts"]]
+        )
+
+
 def test_a_gateway_takes_no_verdict_from_its_working_directory(
     start_cluster, twinfer_binary, replicated_postgres, tmp_path, monkeypatch
 ):

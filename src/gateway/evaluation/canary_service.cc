@@ -121,9 +121,18 @@ Status readmit_pair(Spool& spool, PairId pair_id, const std::set<PairId>& listed
   return spool.get_documents().put_document(kCanaryDocumentKind, check_key, format_mark(restore_mark));
 }
 
+std::vector<std::filesystem::path> list_verdict_copy_files(const std::filesystem::path& tombstone_file,
+                                                           const std::filesystem::path& cache_directory) {
+  std::vector<std::filesystem::path> files = {tombstone_file.string() + ".verdicts"};
+  if (!cache_directory.empty()) {
+    files.push_back(cache_directory / kCopyFileName);
+  }
+  return files;
+}
+
 CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::Client& client,
                              std::shared_ptr<Spool> spool, prometheus::Registry& metrics, double canary_fraction,
-                             const std::filesystem::path& copy_directory)
+                             const std::vector<std::filesystem::path>& copy_files)
     : loop_(loop),
       disk_executor_(disk_executor),
       spool_(std::move(spool)),
@@ -131,9 +140,8 @@ CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::C
                [this](PairId pair_id) {
                  unsaved_pair_ids_.insert(pair_id);
                  update_metrics();
-                 save_verdict_copy();
+                 save_verdict_copies();
                }),
-      copy_file_(copy_directory.empty() ? "" : copy_directory / kCopyFileName),
       sent_canaries_(prometheus::BuildCounter()
                          .Name("twinfer_gateway_canaries_total")
                          .Help("Canaries sent")
@@ -142,11 +150,17 @@ CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::C
       verdict_family_(prometheus::BuildGauge()
                           .Name("twinfer_gateway_canary_verdict")
                           .Help("1 for each pair that failed a canary and is not readmitted")
-                          .Register(metrics)) {}
+                          .Register(metrics)) {
+  for (const std::filesystem::path& file : copy_files) {
+    copies_.push_back({file});
+  }
+}
 
 Status CanaryService::start_synchronization() {
   TWINFER_ASSIGN_OR_RETURN(const Documents documents, spool_->get_documents().list_documents(kCanaryDocumentKind));
-  adopt_verdict_copy(documents);
+  for (VerdictCopy& copy : copies_) {
+    adopt_verdict_copy(copy, documents);
+  }
   adopt_documents(documents);
   TWINFER_ASSIGN_OR_RETURN(const RestoreMark restore_mark, spool_->get_documents().read_restore_mark());
   adopt_restore_mark(restore_mark, documents);
@@ -157,18 +171,18 @@ Status CanaryService::start_synchronization() {
   return {};
 }
 
-void CanaryService::adopt_verdict_copy(const Documents& documents) {
-  if (std::error_code error; !std::filesystem::exists(copy_file_, error)) {
+void CanaryService::adopt_verdict_copy(VerdictCopy& copy, const Documents& documents) {
+  if (std::error_code error; !std::filesystem::exists(copy.file, error)) {
     return;
   }
-  const Result<std::string> copy = read_file(copy_file_, kMaxCopyBytes);
-  if (!copy.is_ok()) {
-    spdlog::error("cannot read the copy of the canary verdicts: {}", copy.get_error().message);
+  const Result<std::string> contents = read_file(copy.file, kMaxCopyBytes);
+  if (!contents.is_ok()) {
+    spdlog::error("cannot read the copy of the canary verdicts: {}", contents.get_error().message);
     return;
   }
-  saved_copy_ = *copy;
+  copy.saved_contents = *contents;
   Documents verdicts;
-  for (const auto line : absl::StrSplit(*copy, '\n')) {
+  for (const auto line : absl::StrSplit(*contents, '\n')) {
     std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 2));
     fields.resize(3);
     const auto count = documents.find(fmt::format("{}{}", kCountKeyPrefix, fields[0]));
@@ -185,24 +199,29 @@ void CanaryService::adopt_verdict_copy(const Documents& documents) {
   }
 }
 
-void CanaryService::save_verdict_copy() {
-  std::string copy;
+void CanaryService::save_verdict_copies() {
+  std::string contents;
   for (const auto& [pair_id, verdict] : monitor_.get_verdicts()) {
-    copy += fmt::format("{} {} {}\n", pair_id, readmission_counts_[pair_id], format_verdict(verdict));
+    contents += fmt::format("{} {} {}\n", pair_id, readmission_counts_[pair_id], format_verdict(verdict));
   }
-  if (copy_file_.empty() || copy == saved_copy_ || std::exchange(is_saving_copy_, true)) {
-    return;
+  for (VerdictCopy& copy : copies_) {
+    if (contents != copy.saved_contents && !std::exchange(copy.is_saving, true)) {
+      save_verdict_copy(copy, contents);
+    }
   }
+}
+
+void CanaryService::save_verdict_copy(VerdictCopy& copy, const std::string& contents) {
   run_in_background(
-      disk_executor_, 0, loop_, [file = copy_file_, copy] { return write_file_durably(file, copy); },
-      lifetime_.bind_callback([this, copy](const Status& status) {
-        is_saving_copy_ = false;
+      disk_executor_, 0, loop_, [file = copy.file, contents] { return write_file_durably(file, contents); },
+      lifetime_.bind_callback([&copy, contents](const Status& status) {
+        copy.is_saving = false;
         if (status.is_ok()) {
-          saved_copy_ = copy;
-        } else if (!has_copy_failed_) {
+          copy.saved_contents = contents;
+        } else if (!copy.has_failed) {
           spdlog::error("cannot keep a copy of the canary verdicts, retrying: {}", status.get_error().message);
         }
-        has_copy_failed_ = !status.is_ok();
+        copy.has_failed = !status.is_ok();
       }));
 }
 
@@ -280,7 +299,7 @@ void CanaryService::adopt_documents(const Documents& documents) {
 
 void CanaryService::synchronize_verdicts() {
   update_metrics();
-  save_verdict_copy();
+  save_verdict_copies();
   const std::set<PairId> pair_ids = std::exchange(unsaved_pair_ids_, {});
   Documents changes;
   for (const PairId pair_id : pair_ids) {

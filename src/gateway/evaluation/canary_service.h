@@ -1,6 +1,6 @@
 // Runs a gateway's canaries, and keeps their verdicts in the spool and the metrics. The spool also has the digests of
-// their results, so that a pair that changes during a restart of the gateway is found. A file outside the spool has a
-// copy of the verdicts, so that no restore of the spool ends one.
+// their results, so that a pair that changes during a restart of the gateway is found. Files outside the spool have
+// copies of the verdicts, so that no restore of the spool ends one.
 #pragma once
 
 #include <prometheus/counter.h>
@@ -25,11 +25,16 @@ Result<std::map<client::PairId, client::PairVerdict>> list_verdicts(Spool& spool
 // it has neither.
 Status readmit_pair(Spool& spool, client::PairId pair_id, const std::set<client::PairId>& listed_pair_ids);
 
+// The copies beside `tombstone_file` and, unless it is empty, in `cache_directory`.
+std::vector<std::filesystem::path> list_verdict_copy_files(const std::filesystem::path& tombstone_file,
+                                                           const std::filesystem::path& cache_directory);
+
 // Used on the event loop's thread. The references outlive it.
 class CanaryService {
  public:
   CanaryService(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool,
-                prometheus::Registry& metrics, double canary_fraction, const std::filesystem::path& copy_directory);
+                prometheus::Registry& metrics, double canary_fraction,
+                const std::vector<std::filesystem::path>& copy_files);
 
   // Blocks until the stored verdicts are in force, and then follows the spool.
   Status start_synchronization();
@@ -38,8 +43,16 @@ class CanaryService {
  private:
   using Documents = std::map<std::string, std::string>;
 
-  void adopt_verdict_copy(const Documents& documents);
-  void save_verdict_copy();
+  struct VerdictCopy {
+    std::filesystem::path file;
+    std::string saved_contents;
+    bool is_saving = false;
+    bool has_failed = false;  // As last logged.
+  };
+
+  void adopt_verdict_copy(VerdictCopy& copy, const Documents& documents);
+  void save_verdict_copies();
+  void save_verdict_copy(VerdictCopy& copy, const std::string& contents);
   void adopt_documents(const Documents& documents);
   void synchronize_verdicts();
   void save_baselines();
@@ -55,10 +68,7 @@ class CanaryService {
   Documents saved_baselines_;
   // As last read. A verdict ends only by a readmission that raises its pair's count.
   std::map<client::PairId, uint64_t> readmission_counts_;
-  const std::filesystem::path copy_file_;
-  std::string saved_copy_;
-  bool is_saving_copy_ = false;
-  bool has_copy_failed_ = false;  // As last logged.
+  std::vector<VerdictCopy> copies_;
   RestoreMark restore_mark_;
   std::set<client::PairId> saved_checked_pair_ids_;
   prometheus::Counter& sent_canaries_;

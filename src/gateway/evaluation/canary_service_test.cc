@@ -16,7 +16,8 @@ class CanaryServiceTest : public testing::SpoolFixture {
     service_.reset();
     client_ = *client::Client::create(loop_, *network_, random_, verifier_, {first_.get_entry(), second_.get_entry()});
     service_.emplace(loop_, disk_executor_, *client_, spool_, metrics_.emplace_back(),
-                     client::CanaryMonitor::kDefaultFraction, directory_);
+                     client::CanaryMonitor::kDefaultFraction,
+                     list_verdict_copy_files(directory_ / "tombstones", directory_));
     ASSERT_TRUE(service_->start_synchronization().is_ok());
   }
   bool run_scan() {
