@@ -142,10 +142,15 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
       session_->handle_join(join, std::move(connection));
     }
   };
+  auto on_resumption = [this](const wire::PeerResumption& request, std::unique_ptr<PeerConnection>& connection) {
+    return session_ == nullptr ? make_error(ErrorCode::kUnavailable, "the follower has no session to resume")
+                               : session_->handle_resumption(request, connection);
+  };
   connector_ = std::make_unique<Connector>(
       context_,
       Connector::Callbacks{.on_handshake = [this](Handshake handshake) { start_session(std::move(handshake)); },
                            .on_join = on_join,
+                           .on_resumption = on_resumption,
                            .has_live_session = [this] { return session_ != nullptr && session_->is_live(); }});
   // The inventory follows the store's first read.
   model_store_.request_inventory(retention_timer_.bind_callback([this](const auto& /*inventory*/) {

@@ -25,6 +25,7 @@ Status RetransmissionBuffer::release_messages(std::span<const uint64_t> received
       return make_error(ErrorCode::kProtocolViolation, "the receiver counts {} messages in stream {}, but {} were sent",
                         received_counts[index], index, stream.sent_count);
     }
+    stream.received_count = std::max(stream.received_count, received_counts[index]);
     for (; stream.get_first_index() < received_counts[index]; stream.entries.pop_front()) {
       byte_count_ -= stream.entries.front().get_byte_count();
     }
@@ -41,6 +42,11 @@ Status RetransmissionBuffer::prepare_retransmission(std::span<const uint64_t> re
     }
   }
   return {};
+}
+
+bool RetransmissionBuffer::is_complete() const {
+  return std::ranges::all_of(streams_,
+                             [](const Stream& stream) { return stream.received_count == stream.get_first_index(); });
 }
 
 void RetransmissionBuffer::retransmit_messages(size_t stream_index, Connection& connection) const {

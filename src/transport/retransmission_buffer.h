@@ -25,6 +25,8 @@ class RetransmissionBuffer {
   void retransmit_messages(size_t stream_index, Connection& connection) const;
 
   size_t get_byte_count() const { return byte_count_; }
+  // Whether the buffer holds every message that the receiver has not counted.
+  bool is_complete() const;
 
  private:
   struct Entry {
@@ -35,6 +37,7 @@ class RetransmissionBuffer {
   };
   struct Stream {
     uint64_t sent_count = 0;
+    uint64_t received_count = 0;
     std::deque<Entry> entries;  // The last of the sent messages.
 
     uint64_t get_first_index() const { return sent_count - entries.size(); }

@@ -48,7 +48,9 @@ TEST_F(RetransmissionBufferTest, OverflowPreventsARetransmissionUntilTheReceiver
   add_messages(1, {"d", "e", "f"});
   EXPECT_LT(buffer_.get_byte_count(), 2000);
   EXPECT_FALSE(buffer_.prepare_retransmission(Counts{2, 2}).is_ok());
+  EXPECT_FALSE(buffer_.is_complete());
   EXPECT_TRUE(buffer_.prepare_retransmission(Counts{3, 2}).is_ok());
+  EXPECT_TRUE(buffer_.is_complete());
 }
 
 }  // namespace

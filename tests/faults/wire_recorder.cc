@@ -81,9 +81,14 @@ void WireRecorder::flush_files() {
   TWINFER_CHECK(events_ && fingerprints_);
 }
 
+bool WireRecorder::check_retransmission(const Direction& direction, const transport::Message& message) {
+  return retransmissions_.check_retransmission(direction.sender.name, resumption_numbers_[direction.connection_index],
+                                               message.header, model::view_as_text(message.payload));
+}
+
 void WireRecorder::record_peer_message(const Direction& direction, const transport::Message& message) {
   if (const auto frame = parse_frame(message); frame.is_ok()) {
-    if (frame->kind == pipeline::FrameKind::kMessage) {
+    if (frame->kind == pipeline::FrameKind::kMessage && !check_retransmission(direction, message)) {
       const std::string flow = pipeline::format_flow_id(frame->flow);
       const auto [entry, is_new] =
           first_event_indices_.try_emplace(direction.sender.name + frame->session.to_bytes() + flow);
@@ -103,8 +108,16 @@ void WireRecorder::record_peer_message(const Direction& direction, const transpo
   }
   TWINFER_CHECK(message.payload.empty());
   const auto control = message.parse_header<wire::PeerMessage>();
+  if (const auto number = server::testing::find_resumption_number(*control)) {
+    resumption_numbers_[direction.connection_index] = *number;
+  }
+  if ((control->has_proposal() || control->has_bundle_order()) && check_retransmission(direction, message)) {
+    return;
+  }
   if (control->has_join()) {
     data_connection_indices_.insert(direction.connection_index);
+  } else if (control->has_resumption()) {
+    write_event(direction, "resumption", {});
   } else if (control->has_proposal()) {
     write_event(direction, "proposal", describe_proposal(control->proposal()));
   } else if (control->has_bundle_order()) {

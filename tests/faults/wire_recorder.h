@@ -11,6 +11,7 @@
 #include <string>
 
 #include "pipeline/frame.h"
+#include "server/testing/retransmission_filter.h"
 #include "transport/network.h"
 
 namespace twinfer::faults {
@@ -38,6 +39,7 @@ class WireRecorder {
   };
 
   void record_peer_message(const Direction& direction, const transport::Message& message);
+  bool check_retransmission(const Direction& direction, const transport::Message& message);
   void record_dealer_response(const Direction& direction, const transport::Message& message);
   void record_client_request(const Direction& direction, const transport::Message& message);
   void record_client_response(const Direction& direction, const transport::Message& message);
@@ -49,6 +51,8 @@ class WireRecorder {
   std::ofstream fingerprints_;
   uint64_t event_count_ = 0;
   std::set<uint64_t> data_connection_indices_;
+  std::map<uint64_t, uint64_t> resumption_numbers_;  // By connection index.
+  server::testing::RetransmissionFilter retransmissions_;
   std::map<std::string, uint64_t> first_event_indices_;  // Of each flow and each half of a bundle.
 };
 

@@ -13,7 +13,7 @@ add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulate_objects)
 
 add_library(simulation_test_objects OBJECT contention_test.cc crash_test.cc generation_test.cc known_issues_test.cc
-            simulation_test.cc usage_test.cc wrong_result_test.cc)
+            resumption_test.cc simulation_test.cc usage_test.cc wrong_result_test.cc)
 target_link_libraries(simulation_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
 add_executable(simulation_test)
 target_link_libraries(simulation_test PRIVATE simulation_test_objects)
@@ -133,6 +133,17 @@ add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
            "!std::holds_alternative<ScanId>(header.flow) ? tiles->second.at(header.tile_index) : \
 std::find(is_message_received_.begin() + tiles->second[0], is_message_received_.end(), false) \
 - is_message_received_.begin()")
+
+# A session is resumed.
+set(retransmission "connection.send_serialized(entry.header, entry.payload)")
+add_mutant(recomputed_retransmission LongCutReusesNothing "single use" transport/retransmission_buffer.cc "${retransmission}"
+           "connection.send_serialized(entry.header, Buffer::create_zeroed(entry.payload.get_bytes().size()))")
+add_mutant(double_retransmission LongCutReusesNothing "single use" transport/retransmission_buffer.cc "${retransmission}"
+           "${retransmission}, ${retransmission}")
+add_mutant(no_retransmission ShortCutFailsNoAttempt "isolation|recovery|answered" transport/retransmission_buffer.cc
+           "${retransmission}" "")
+add_mutant(no_early_dial ShortCutFailsNoAttempt "isolation" server/session/peer_link.cc "kDialsPerSessionTimeout = 4"
+           "kDialsPerSessionTimeout = 1")
 
 # A server crashes.
 add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/session/record_log.cc

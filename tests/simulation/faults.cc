@@ -101,6 +101,9 @@ void Simulation::set_server_fault_active(const Fault& fault, bool is_active) {
   } else if (kind == FaultKind::kSyncFailure) {
     node.ledger->has_failing_syncs = is_active;
   } else if (kind == FaultKind::kOneWayPartition) {
+    if (fault.stalls_connections && is_active) {
+      environment_.internet.stall_connections(node.get_name(), partner_name);
+    }
     environment_.internet.set_partitioned(node.get_name(), partner_name, is_active);
   } else if (kind == FaultKind::kServerIsolation) {
     environment_.internet.set_isolated(node.get_name(), is_active);

@@ -48,6 +48,10 @@ Fault generate_fault(Generator& generator, const Scenario& scenario) {
   fault.server_index = generator.draw_index(generator.draw_event(50) ? 2 : 2 * scenario.pair_count);
   fault.other_index = generator.draw_index(12);
   fault.disk_loss = static_cast<DiskLoss>(generator.draw_index(kDiskLossNames.size()));
+  // A shorter partition must fail no attempt, which needs the time and the memory for a resumption.
+  fault.stalls_connections = fault.kind == FaultKind::kOneWayPartition && fault.other_index % 4 != 0 &&
+                             (fault.duration > scenario.server.session_timeout ||
+                              (fault.duration < 3s && scenario.server.node.memory_limit_bytes >= 16 << 20));
   return fault;
 }
 
@@ -147,10 +151,11 @@ std::string describe_scenario(const Scenario& scenario) {
                         scenario.retires_first_version ? ", and retirement of the first" : "");
   }
   for (const Fault& fault : scenario.faults) {
-    text += fmt::format("\n  {:.3f} s and {} steps: {} for {:.3f} s, server {}, other {}, disk loss: {}",
+    text += fmt::format("\n  {:.3f} s and {} steps: {} for {:.3f} s, server {}, other {}, disk loss: {}{}",
                         to_seconds(fault.start_time), fault.step_count, kFaultNames[static_cast<size_t>(fault.kind)],
                         to_seconds(fault.duration), fault.server_index, fault.other_index,
-                        kDiskLossNames[static_cast<size_t>(fault.disk_loss)]);
+                        kDiskLossNames[static_cast<size_t>(fault.disk_loss)],
+                        fault.stalls_connections ? ", stalled connections" : "");
   }
   if (const auto& contention = scenario.contention) {
     text += fmt::format(

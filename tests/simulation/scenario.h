@@ -50,6 +50,7 @@ struct Fault {
   size_t server_index = 0;  // 2 * pair index + party index.
   size_t other_index = 0;   // Of the dealer or the hospital, modulo their number.
   DiskLoss disk_loss = DiskLoss::kNone;
+  bool stalls_connections = false;  // After a one-way partition, only new connections reach the partner.
 };
 
 enum class ModelKind {

@@ -175,17 +175,21 @@ TEST_F(PausedPartnerTest, MemoryLimitHoldsUnderOverload) {
   EXPECT_GT(finish_simulation().succeeded_count, 8);
 }
 
-TEST_F(PausedPartnerTest, LongPauseEndsTheSessionAndFreesItsMemory) {
+TEST_F(PausedPartnerTest, LongPauseFailsAcceptedAttemptsAndLaterFreesTheSessionsMemory) {
   for (const size_t server_index : {0, 1}) {
-    pause_under_load(server_index, 20s);
+    pause_under_load(server_index, server::PeerLink::kMaxSuspensionDuration + 15s);
     simulation_->run_for(5s);
-    const MemoryAccount& memory = get_node(server_index ^ 1).process->loop.memory;
-    require_promise(promise::kAnswered, get_load(server_index ^ 1).running_scan_count() == 0,
-                    "the server holds scans 6 s after its partner's pause began");
-    EXPECT_LT(memory.allocated_bytes, memory.peak_bytes / 4);
+    require_promise(promise::kAnswered,
+                    get_checker().count_accepted_attempts(get_node(server_index ^ 1).get_name()) == 0,
+                    "the server has not answered an accepted attempt 6 s after its partner's pause began");
     // A request that has the running server's output share waits until the client disconnects the paused one.
     simulation_->run_for(client::PairChannel::kDisconnectTimeout - 5s);
     EXPECT_EQ(simulation_->get_hospital(0).get_open_request_count(), 0);
+    simulation_->run_for(server::PeerLink::kMaxSuspensionDuration - client::PairChannel::kDisconnectTimeout);
+    const MemoryAccount& memory = get_node(server_index ^ 1).process->loop.memory;
+    require_promise(promise::kAnswered, get_load(server_index ^ 1).running_scan_count() == 0,
+                    "the server holds scans 1 s after the longest suspension");
+    EXPECT_LT(memory.allocated_bytes, memory.peak_bytes / 4);
     EXPECT_GT(finish_simulation().wire.failed_attempt_count, 0);
   }
 }

@@ -51,6 +51,14 @@ size_t WireChecker::count_open_attempts() const {
   return attempt_count;
 }
 
+size_t WireChecker::count_accepted_attempts(const std::string& server_name) const {
+  size_t attempt_count = 0;
+  for (const ConnectionState& connection : connections_) {
+    attempt_count += connection.owner.name == server_name ? connection.acceptance_times.size() : 0;
+  }
+  return attempt_count;
+}
+
 void WireChecker::observe_synced_record(const std::string& server_name, const ledger::LedgerRecord& record) {
   ServerState& server = servers_.at(server_name);
   if (server.synced_records.try_emplace({record.session_id, record.sequence_number}, record).first->second != record) {
@@ -110,9 +118,11 @@ void WireChecker::observe_received_message(ConnectionState& connection, const st
              servers_.at(connection.owner.name).partner_name == connection.peer.name) {
     const auto message = parse_message<wire::PeerMessage>(header);
     connection.is_data_connection = message.has_join();
+    connection.resumption_number =
+        server::testing::find_resumption_number(message).value_or(connection.resumption_number);
     for (const wire::PeerWatermark& watermark : message.catch_up().watermarks()) {
-      connection.partner_watermarks.push_back(
-          {*SessionId::parse_bytes(watermark.session_id()), watermark.record_count()});
+      servers_.at(connection.owner.name)
+          .partner_watermarks.push_back({*SessionId::parse_bytes(watermark.session_id()), watermark.record_count()});
     }
   }
 }
@@ -129,9 +139,16 @@ void WireChecker::check_fresh_randomness(std::string_view bytes, std::string_vie
   }
 }
 
+bool WireChecker::check_retransmission(const ConnectionState& connection, const std::string& header, Bytes payload) {
+  const bool is_retransmission = retransmissions_.check_retransmission(
+      connection.owner.name, connection.resumption_number, header, view_as_text(payload));
+  counters_.retransmitted_count += is_retransmission ? 1 : 0;
+  return is_retransmission;
+}
+
 void WireChecker::check_peer_message(ConnectionState& connection, const std::string& header, Bytes payload) {
   if (connection.is_data_connection) {
-    if (!header.empty()) {
+    if (!header.empty() && !check_retransmission(connection, header, payload)) {
       check_frame(connection, header, payload);
     }
     return;
@@ -141,9 +158,14 @@ void WireChecker::check_peer_message(ConnectionState& connection, const std::str
   }
   const auto message = parse_message<wire::PeerMessage>(header);
   connection.is_data_connection = message.has_join();
-  if (message.has_hello()) {
+  // A follower sends a resumption only to accept one.
+  counters_.resumption_count += message.has_resumption() && connection.resumption_number > 0 ? 1 : 0;
+  connection.resumption_number =
+      server::testing::find_resumption_number(message).value_or(connection.resumption_number);
+  if (!message.hello().nonce().empty()) {
     check_fresh_randomness(message.hello().nonce(), "a session nonce");
-  } else if (message.has_proposal()) {
+    servers_.at(connection.owner.name).partner_watermarks.clear();
+  } else if (message.has_proposal() && !check_retransmission(connection, header, payload)) {
     check_proposal(message.proposal());
   } else if (message.has_bundle_order()) {
     const std::string& mask_id = message.bundle_order().weight_mask_id();
@@ -151,17 +173,18 @@ void WireChecker::check_peer_message(ConnectionState& connection, const std::str
                          Bundle{weight_masks_[mask_id].record.version_id.to_bytes(), mask_id});
   }
   if (message.has_proposal() || message.has_accepted_sequence_number() || message.has_announcement()) {
-    check_catch_up(connection);
+    check_catch_up(connection.owner.name);
   }
 }
 
-void WireChecker::check_catch_up(ConnectionState& connection) {
-  for (const ledger::Watermark& watermark : std::exchange(connection.partner_watermarks, {})) {
+void WireChecker::check_catch_up(const std::string& server_name) {
+  ServerState& server = servers_.at(server_name);
+  for (const ledger::Watermark& watermark : std::exchange(server.partner_watermarks, {})) {
     const auto is_last_record = [&](const ledger::LedgerRecord& record) {
       return record.session_id == watermark.session_id && record.sequence_number + 1 == watermark.record_count;
     };
-    if (std::ranges::none_of(servers_.at(connection.owner.name).ledger->get_log(), is_last_record)) {
-      report_violation(promise::kCaughtUp, connection.owner.name + " serves without its partner's ledger records");
+    if (std::ranges::none_of(server.ledger->get_log(), is_last_record)) {
+      report_violation(promise::kCaughtUp, server_name + " serves without its partner's ledger records");
     }
   }
 }

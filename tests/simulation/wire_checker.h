@@ -12,6 +12,7 @@
 #include "identity/identity.h"
 #include "ledger/testing/memory_ledger.h"
 #include "peer.pb.h"
+#include "server/testing/retransmission_filter.h"
 #include "simulation/generation_checker.h"
 
 namespace twinfer::simulation {
@@ -36,6 +37,8 @@ struct WireCounters {
   size_t frame_count = 0;
   size_t received_frame_count = 0;
   size_t job_frame_count = 0;
+  size_t retransmitted_count = 0;  // Frames and proposals.
+  size_t resumption_count = 0;
   size_t weight_mask_count = 0;
   size_t consumed_bundle_count = 0;
   size_t failed_attempt_count = 0;
@@ -48,9 +51,9 @@ class WireChecker {
     identity::Identity owner;
     identity::Identity peer;
     bool is_data_connection = false;
+    uint64_t resumption_number = 0;
     std::map<std::string, std::string> open_attempts;  // The requested version id, by attempt id.
     std::map<std::string, TimePoint> acceptance_times;
-    std::vector<ledger::Watermark> partner_watermarks;
   };
   using ConnectionHandle = std::list<ConnectionState>::iterator;
 
@@ -61,8 +64,9 @@ class WireChecker {
     std::map<std::pair<SessionId, uint64_t>, ledger::LedgerRecord> synced_records;
     std::set<std::string> synced_attempts;
     std::set<AttemptId> refused_attempts;
-    TimePoint last_finished_acceptance_time;  // The latest acceptance among the attempts that have an output.
-    bool may_fail_attempts = false;           // Set by a fault that may end a session.
+    std::vector<ledger::Watermark> partner_watermarks;  // Of the current session.
+    TimePoint last_finished_acceptance_time;            // The latest acceptance among the attempts that have an output.
+    bool may_fail_attempts = false;                     // Set by a fault that may end a session.
   };
 
   explicit WireChecker(const EventLoop& loop) : loop_(loop) {}
@@ -83,6 +87,8 @@ class WireChecker {
 
   // Attempts that a running server has received on an open connection and not answered.
   size_t count_open_attempts() const;
+  // Those of them that this server has accepted.
+  size_t count_accepted_attempts(const std::string& server_name) const;
 
   // Keeps the first violation.
   void report_violation(std::string_view promise, const std::string& message);
@@ -105,9 +111,10 @@ class WireChecker {
   };
 
   void check_peer_message(ConnectionState& connection, const std::string& header, Bytes payload);
+  bool check_retransmission(const ConnectionState& connection, const std::string& header, Bytes payload);
   void check_frame(const ConnectionState& connection, const std::string& header, Bytes payload);
   void check_proposal(const wire::PeerProposal& proposal);
-  void check_catch_up(ConnectionState& connection);
+  void check_catch_up(const std::string& server_name);
   void check_recorded(const std::string& server_name, const ledger::LedgerRecord& record, std::string_view use);
   void check_dealer_request(const ConnectionState& connection, const std::string& header, Bytes payload);
   void check_dealer_response(const std::string& header, Bytes payload);
@@ -126,6 +133,7 @@ class WireChecker {
 
   absl::flat_hash_set<size_t> random_hashes_;
   absl::flat_hash_set<size_t> frame_hashes_;
+  server::testing::RetransmissionFilter retransmissions_;
   GenerationChecker generation_;
   std::map<std::string, Bundle> bundles_;
   std::map<std::string, WeightMask> weight_masks_;

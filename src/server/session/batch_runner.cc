@@ -64,4 +64,14 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
   return engine_.start_batch(id, batch.priority, std::move(inputs), std::move(on_complete));
 }
 
+void BatchRunner::fail_accepted_attempts(const Error& error) {
+  for (const auto& [id, batch] : batches_) {
+    for (const AdmittedScan& scan : batch.scans) {
+      if (scan.attempt->is_accepted()) {
+        scan.attempt->send_failure(error);
+      }
+    }
+  }
+}
+
 }  // namespace twinfer::server

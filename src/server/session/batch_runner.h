@@ -35,6 +35,8 @@ class BatchRunner {
   Status announce_batch(Batch batch);
   // Requires that the batch's record is committed. `on_finished` follows the output shares.
   Status start_batch(BatchId id, Task on_finished);
+  // Their scans still run, because the partner's do, but no output share follows.
+  void fail_accepted_attempts(const Error& error);
 
   size_t get_scan_count() const { return scan_count_; }
 

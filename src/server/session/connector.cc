@@ -25,6 +25,13 @@ void send_hello(PeerConnection& connection, const wire::PeerHello& hello) {
   connection.get_transport().send_message(message);
 }
 
+Status send_refusal(PeerConnection& connection, const Error& error) {
+  wire::PeerMessage refusal;
+  *refusal.mutable_session_error() = encode_error(error);
+  connection.get_transport().send_message(refusal);
+  return error;
+}
+
 Status check_hello(const wire::PeerHello& own_hello, const wire::PeerHello& partner_hello) {
   if (partner_hello.nonce().size() != kNonceBytes || partner_hello.data_connection_count() == 0 ||
       partner_hello.data_connection_count() > config::kMaxPeerConnectionCount) {
@@ -60,6 +67,15 @@ SessionId derive_session_id(const wire::PeerHello& leader_hello, const wire::Pee
   SessionId session_id;
   std::copy_n(digest.begin(), session_id.bytes.size(), session_id.bytes.begin());
   return session_id;
+}
+
+std::array<model::Digest, 2> derive_resumption_tokens(const wire::PeerHello& leader_hello,
+                                                      const wire::PeerHello& follower_hello) {
+  const auto derive_token = [&](std::string_view label) {
+    return model::compute_digest({model::view_as_bytes(label), model::view_as_bytes(leader_hello.nonce()),
+                                  model::view_as_bytes(follower_hello.nonce())});
+  };
+  return {derive_token("twinfer leader resumption 1"), derive_token("twinfer follower resumption 1")};
 }
 
 // All sets have the same security target, so a partner gains nothing by its choice.
@@ -133,6 +149,7 @@ wire::PeerHello Connector::create_hello() {
   hello.set_process_id(process_id_);
   hello.set_worker_count(static_cast<uint32_t>(server_.workers.get_thread_count()));
   hello.set_session_timeout_us(server_.config.session_timeout / 1us);
+  hello.set_can_resume_session(true);
   return hello;
 }
 
@@ -221,17 +238,18 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
     callbacks_.on_join(message.join(), std::move(connection));
     return {};
   }
+  if (message.has_resumption() && !server_.is_leader()) {
+    const Status status = callbacks_.on_resumption(message.resumption(), connection);
+    return status.is_ok() ? status : send_refusal(*connection, status.get_error());
+  }
   if (message.has_session_error()) {
     const Error error = decode_error(message.session_error());
     is_second_copy_ = error.code == kSecondCopyCode;
     return add_context(error, "the partner refused the session");
   }
   if (!server_.is_leader()) {
-    if (Status health = check_leader(message.hello()); !health.is_ok()) {
-      wire::PeerMessage refusal;
-      *refusal.mutable_session_error() = encode_error(health.get_error());
-      connection->get_transport().send_message(refusal);
-      return health;
+    if (const Status health = check_leader(message.hello()); !health.is_ok()) {
+      return send_refusal(*connection, health.get_error());
     }
     send_hello(*connection, own_hello);
   }
@@ -258,6 +276,9 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
        .data_connection_count = std::max(leader_hello.data_connection_count(), follower_hello.data_connection_count()),
        .min_session_timeout =
            select_lower_timeout(server_.config.session_timeout, message.hello().session_timeout_us()),
+       .resumption_tokens = message.hello().can_resume_session()
+                                ? std::optional(derive_resumption_tokens(leader_hello, follower_hello))
+                                : std::nullopt,
        .control_connection = std::move(connection)});
   return {};
 }

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 
+#include "model/digest.h"
 #include "peer.pb.h"
 #include "server/context.h"
 #include "server/session/peer_connection.h"
@@ -20,15 +21,19 @@ struct Handshake {
   size_t data_connection_count = 0;
   // The lower of the two servers' values.
   Duration min_session_timeout = Duration::max();
+  // By party, and as secret as the nonces. Absent if the partner cannot resume a session.
+  std::optional<std::array<model::Digest, 2>> resumption_tokens;
   std::unique_ptr<PeerConnection> control_connection;
 };
 
 class Connector final : private PeerConnection::Receiver {
  public:
-  // The first two give the connection a new receiver, or destroy it.
+  // The first three give the connection a new receiver, or destroy it.
   struct Callbacks {
     Callback<void(Handshake)> on_handshake;
     Callback<void(const wire::PeerJoin&, std::unique_ptr<PeerConnection>)> on_join;
+    // Leaves the connection to the caller if it fails.
+    Callback<Status(const wire::PeerResumption&, std::unique_ptr<PeerConnection>&)> on_resumption;
     // Whether the server has a session whose partner is not silent.
     Callback<bool()> has_live_session;
   };

@@ -6,8 +6,13 @@ namespace twinfer::server {
 
 LifecycleCatchUp::LifecycleCatchUp(model_store::ModelStore& store, PeerLink& link,
                                    Callback<void(const Error&)> on_failure)
-    : store_(store), on_failure_(std::move(on_failure)) {
-  store_.request_inventory(lifetime_.bind_callback([this, &link](Result<wire::ModelInventory> inventory) {
+    : store_(store), link_(link), on_failure_(std::move(on_failure)) {
+  send_records();
+}
+
+void LifecycleCatchUp::send_records() {
+  const uint64_t number = link_.get_resumption_number();
+  store_.request_inventory(lifetime_.bind_callback([this, number](Result<wire::ModelInventory> inventory) {
     if (!inventory.is_ok()) {
       on_failure_(add_context(inventory.get_error(), "cannot read the model store"));
       return;
@@ -16,15 +21,17 @@ LifecycleCatchUp::LifecycleCatchUp(model_store::ModelStore& store, PeerLink& lin
     for (const wire::SignedRecord& record : inventory->records()) {
       wire::PeerMessage message;
       *message.mutable_lifecycle_record() = record;
-      link.send_control_message(message);
+      message.set_resumption_number(number);
+      link_.send_control_message(message);
     }
-    has_sent_records_ = true;
+    sent_number_ = number;
   }));
 }
 
-void LifecycleCatchUp::handle_record(const wire::SignedRecord& record) {
+void LifecycleCatchUp::handle_message(const wire::PeerMessage& message) {
+  const wire::SignedRecord& record = message.lifecycle_record();
   if (record.record().empty()) {
-    has_last_record_ = true;
+    received_number_ = message.resumption_number();
     return;
   }
   ++pending_record_count_;

@@ -101,12 +101,33 @@ PeerLink::Callbacks Session::create_link_callbacks() {
       .on_control_message = [this](const wire::PeerMessage& message) { return handle_control_message(message); },
       .on_frame = [this](Bytes header, Buffer payload) { return engine_.receive_frame(header, std::move(payload)); },
       .on_writable = [this] { engine_.resume_sending(); },
+      .on_partner_timeout = [this](const Error& error) { handle_timeout(error); },
+      .on_resumed = [this] { handle_resumed_link(); },
       .on_failure = [this](const Error& error) { end_session(error); },
   };
 }
 
 void Session::handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
   link_.handle_join(join, std::move(connection));
+}
+
+// Clients need not wait for a resumption, and a draining server accepts none.
+void Session::handle_timeout(const Error& reason) {
+  if (is_draining_ || !link_.can_resume()) {
+    end_session(reason);
+    return;
+  }
+  has_timed_out_ = true;
+  link_.handle_timeout(reason);
+  batch_runner_.fail_accepted_attempts(reason);
+}
+
+// An alert counts the sessions, and must also see a link that times out repeatedly.
+void Session::handle_resumed_link() {
+  if (std::exchange(has_timed_out_, false)) {
+    server_.metrics.sessions.Increment();
+  }
+  lifecycle_catch_up_.send_records();
 }
 
 Status Session::handle_control_message(const wire::PeerMessage& message) {
@@ -122,7 +143,7 @@ Status Session::handle_control_message(const wire::PeerMessage& message) {
     return catch_up_.handle_message(message.catch_up());
   }
   if (message.has_lifecycle_record()) {
-    lifecycle_catch_up_.handle_record(message.lifecycle_record());
+    lifecycle_catch_up_.handle_message(message);
     return {};
   }
   if (message.has_usage_cursor() || message.has_usage_changes()) {
@@ -251,6 +272,8 @@ void Session::run_periodic_update() {
   server_.loop.post_after(kUpdateInterval, lifetime_.bind_callback([this] { run_periodic_update(); }));
   if (const Status status = check_progress(); !status.is_ok()) {
     end_session(status.get_error());
+  } else if (const Status silence = link_.check_silence(); !silence.is_ok()) {
+    handle_timeout(silence.get_error());
   }
   count_generation();
   update_session();
@@ -285,7 +308,8 @@ Status Session::check_progress() {
   }
   const TimePoint now = server_.loop.get_time();
   const uint64_t count = engine_.get_counters().task_count + engine_.get_counters().received.frame_count;
-  if (std::exchange(progress_count_, count) != count || batch_runner_.get_scan_count() + engine_.get_job_count() == 0) {
+  if (std::exchange(progress_count_, count) != count || link_.is_suspended() ||
+      batch_runner_.get_scan_count() + engine_.get_job_count() == 0) {
     progress_time_ = now;
   }
   if (now - progress_time_ > kProgressTimeoutFactor * timeout) {

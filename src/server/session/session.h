@@ -18,6 +18,10 @@ class Session {
   Session(ServerContext& server, UsageRecorder& usage, Handshake handshake, Callback<void(const Error&)> on_ended);
 
   void handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection);
+  // See PeerLink::handle_resumption().
+  Status handle_resumption(const wire::PeerResumption& request, std::unique_ptr<PeerConnection>& connection) {
+    return link_.handle_resumption(request, connection);
+  }
   bool is_live() const { return !end_reason_ && !is_partner_silent(); }
   // Succeeds while both servers admit scans.
   Status check_readiness() const;
@@ -40,6 +44,8 @@ class Session {
  private:
   std::unique_ptr<supply::BundleSource> create_source();
   PeerLink::Callbacks create_link_callbacks();
+  void handle_timeout(const Error& reason);
+  void handle_resumed_link();
   Status handle_control_message(const wire::PeerMessage& message);
   Status check_partner_plan(const wire::PeerOutcome& outcome) const;
   // All of check_own_readiness() but the data connections and the source.
@@ -48,7 +54,7 @@ class Session {
   // Whether this server, and whether both, let the pool fill during the several rounds of dials before readiness.
   bool can_refill_early() const;
   bool can_refill_pool() const;
-  bool is_partner_silent() const { return link_.get_silence() > server_.config.partner_silence_timeout; }
+  bool is_partner_silent() const { return link_.is_partner_silent(); }
   bool is_drained() const;
   void request_update();
   void run_periodic_update();
@@ -83,6 +89,7 @@ class Session {
   pipeline::Counters exported_counters_;
   uint64_t progress_count_ = 0;
   TimePoint progress_time_ = server_.loop.get_time();
+  bool has_timed_out_ = false;  // Since the last resumption.
   bool is_draining_ = false;
   bool is_update_requested_ = false;
   std::optional<Error> end_reason_;

@@ -239,7 +239,7 @@ TEST_P(SessionTest, ShortPauseStopsAdmissionAndResumes) {
   EXPECT_EQ(count_sessions(), 1);
 }
 
-TEST_P(SessionTest, LongOneWayPartitionEndsTheSession) {
+TEST_P(SessionTest, LongOneWayPartitionFailsAcceptedAttemptsOnBothServers) {
   start_pair();
   const AttemptId attempt_id = submit_scan();
   run_for(70ms);
@@ -254,7 +254,7 @@ TEST_P(SessionTest, LongOneWayPartitionEndsTheSession) {
   harness_->get_internet().set_partitioned(source, destination, false);
   ASSERT_TRUE(harness_->wait_until_ready());
   expect_service();
-  EXPECT_EQ(count_sessions(), 2);
+  EXPECT_EQ(count_sessions(), 1);
 }
 
 TEST_P(SessionTest, FailingLedgerStopsAdmissionUntilItRecovers) {

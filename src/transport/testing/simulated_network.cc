@@ -92,6 +92,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void set_peer(const std::shared_ptr<Socket>& peer) { peer_ = peer; }
   const Node& get_node() const { return *node_; }
   const Node& get_peer_node() const { return *peer_node_; }
+  bool connects_hosts(const std::string& host, const std::string& other_host) const {
+    return std::minmax(node_->host, peer_node_->host) == std::minmax(host, other_host);
+  }
   size_t get_queued_byte_count() const { return queued_byte_count_; }
   // Of the first queued message. Less than its size until on_sent.
   size_t get_transmitted_byte_count() const {
@@ -148,8 +151,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
     received_.emplace_back(make_error(ErrorCode::kUnavailable, "the connection was reset"));
     schedule_delivery();
   }
+  void stall_connection() { is_stalled_ = true; }
   void receive_due_events() {
-    while (!in_transit_.empty() && in_transit_.front().first <= state_->loop.get_time() &&
+    while (!is_stalled_ && !in_transit_.empty() && in_transit_.front().first <= state_->loop.get_time() &&
            !state_->is_blocked(peer_node_->host, node_->host)) {
       if (const auto* message = std::get_if<Message>(&in_transit_.front().second)) {
         arrived_.add_message(*message, get_byte_count(*message));
@@ -322,6 +326,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_transmitting_ = false;
   bool is_closing_ = false;
   bool is_terminated_ = false;
+  bool is_stalled_ = false;
 
   std::deque<std::pair<TimePoint, Event>> in_transit_;
   std::deque<Event> received_;
@@ -536,8 +541,16 @@ void SimulatedInternet::set_isolated(const std::string& host, bool is_isolated) 
 
 void SimulatedInternet::reset_connections(const std::string& host, const std::string& other_host) {
   for (const auto& socket : state_->get_sockets()) {
-    if (std::minmax(socket->get_node().host, socket->get_peer_node().host) == std::minmax(host, other_host)) {
+    if (socket->connects_hosts(host, other_host)) {
       socket->reset_connection();
+    }
+  }
+}
+
+void SimulatedInternet::stall_connections(const std::string& host, const std::string& other_host) {
+  for (const auto& socket : state_->get_sockets()) {
+    if (socket->connects_hosts(host, other_host)) {
+      socket->stall_connection();
     }
   }
 }

@@ -43,6 +43,8 @@ class SimulatedInternet {
   void set_isolated(const std::string& host, bool is_isolated);
   // Fails both ends of every connection between the hosts, and drops the messages in transit.
   void reset_connections(const std::string& host, const std::string& other_host);
+  // The present connections between the hosts deliver nothing more, as in TCP's backoff after a cut. New ones work.
+  void stall_connections(const std::string& host, const std::string& other_host);
 
   void set_message_observer(MessageObserver observer);
   // Header and payload bytes that have left `source_host` for `destination_host`.

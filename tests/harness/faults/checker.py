@@ -28,14 +28,16 @@ class Checker:
         self.results = [line for line in evidence.history if line["status"] == "succeeded"]
         self.events: defaultdict[str, list[Json]] = defaultdict(list)
         self.acceptance_times_s: dict[tuple[str, int], float] = {}  # By session and sequence number.
-        sessions = {}
+        sessions, leader_sessions = {}, {}
         for event in evidence.wire_events:
             self.events[event["kind"]].append(event)
             connection = event["tap"], event["connection"]
             if event["kind"] == "proposal":
-                sessions[connection] = event["session"]
+                sessions[connection] = leader_sessions[event["sender"]] = event["session"]
+            elif event["kind"] == "resumption" and event["sender"] in leader_sessions:
+                sessions[connection] = leader_sessions[event["sender"]]
             elif event["kind"] == "acceptance":
-                self.acceptance_times_s[sessions[connection], event["sequence_number"]] = event["time_s"]
+                self.acceptance_times_s.setdefault((sessions[connection], event["sequence_number"]), event["time_s"])
 
         # Each scan and each weight mask of a proposal, under the name that its frames carry.
         self.proposed_flows: dict[tuple[str, str], Json] = {}
