@@ -146,9 +146,18 @@ TEST_P(SessionTest, WatermarksOfPastSessionsAreBounded) {
 
 TEST_P(SessionTest, ReloadDropsOnlyTheBundlesOfDealersThatItCannotAuthenticate) {
   for (const bool is_removed : {false, true}) {
-    start_pair();
+    std::map<std::string, size_t> order_counts;  // By dealer.
+    start_pair({}, [&](const identity::Identity& sender, const identity::Identity& receiver, const auto& message) {
+      if (wire::PeerMessage parsed;
+          sender.role == receiver.role && parsed.ParseFromString(message.header) && parsed.has_bundle_order()) {
+        ++order_counts[parsed.bundle_order().dealer_name()];
+      }
+    });
+    harness_->get_internet().set_message_observer(nullptr);
     const size_t bundle_count = harness_->get_pool_bundle_count();
     config::ClusterConfig cluster = harness_->get_cluster();
+    const size_t kept_count = order_counts.at(cluster.dealers[0].endpoint.identity.name);
+    ASSERT_EQ(kept_count + order_counts.at(cluster.dealers[1].endpoint.identity.name), bundle_count);
     for (const size_t index : {0, 1}) {
       harness_->get_dealer(index).loop.set_paused(true);
     }
@@ -161,7 +170,7 @@ TEST_P(SessionTest, ReloadDropsOnlyTheBundlesOfDealersThatItCannotAuthenticate) 
     EXPECT_EQ(harness_->get_pool_bundle_count(), bundle_count);
     harness_->get_server(GetParam()).set_cluster(cluster);
     run_for(200ms);
-    EXPECT_EQ(harness_->get_pool_bundle_count(), bundle_count / 2);
+    EXPECT_EQ(harness_->get_pool_bundle_count(), kept_count);
     // Only the dealer whose bundles were dropped can refill the pool.
     harness_->start_dealer(1);
     harness_->get_server(GetParam()).set_cluster(harness_->get_cluster());

@@ -12,10 +12,11 @@ namespace twinfer::server::testing {
 
 class PairFixture : public ::testing::Test {
  protected:
-  void start_pair(HarnessOptions options = {}) {
+  void start_pair(HarnessOptions options = {}, transport::testing::MessageObserver observer = nullptr) {
     hospital_.reset();
     expected_logits_.clear();
     harness_.emplace(std::move(options));
+    harness_->get_internet().set_message_observer(std::move(observer));
     version_id_ = harness_->publish_model(model_);
     TWINFER_CHECK(harness_->wait_until_ready());
     hospital_.emplace(*harness_, "hospital");
