@@ -62,6 +62,50 @@ TEST_F(ModelLifecycleTest, AVersionIsUnavailableAndNotUnknownWhileItIsLoadedOrCo
   expect_query_errors(ErrorCode::kNotFound);
 }
 
+TEST_F(ModelLifecycleTest, AStartWaitsOnlyForActivePlansAndALoadMovesItsPlanAhead) {
+  publish_versions();
+  std::set<ModelVersionId> inactive_ids = {second_[0].version->id};
+  for (const uint64_t seed : {3, 4, 5}) {
+    const Shares shares = *model::share_model(model::testing::build_tiny_model(seed), Seed{});
+    ASSERT_TRUE(publish_version(shares).is_ok());
+    inactive_ids.insert(shares[0].version->id);
+  }
+  processes_[0].reset();
+  testing::SimulatedExecutor executor(loop_);
+  testing::SimulatedExecutor planner(loop_, 10s);
+  model_store::ModelCatalog catalog;
+  model_store::ModelStore store(loop_, executor, disks_[0], verifier_, Party::kLeader, catalog, {.planner = &planner});
+  std::map<ModelVersionId, bool> outcomes;
+  const auto load_weights = [&](ModelVersionId version_id) {
+    store.get_shares().load_weights(version_id, [&outcomes, version_id](const auto& served) {
+      outcomes[version_id] = served.is_ok() && !(*served)->plan->stages.empty();
+    });
+  };
+  const auto count_plans = [&] {
+    return std::ranges::count_if(catalog.get_versions(), [](const auto& entry) { return entry.second->is_planned; });
+  };
+  load_weights(first_[0].version->id);
+  loop_.run_for(1s);
+  EXPECT_TRUE(outcomes.at(first_[0].version->id));
+  EXPECT_EQ(store.get_inventory(std::nullopt).versions_size(), 5);
+  EXPECT_EQ(count_plans(), 1);
+
+  load_weights(*inactive_ids.rbegin());
+  loop_.run_for(20s);
+  EXPECT_TRUE(outcomes.at(*inactive_ids.rbegin()));
+  EXPECT_EQ(count_plans(), 3);
+
+  // Its plan is being built.
+  const ModelVersionId deleted_id = *std::next(inactive_ids.begin());
+  load_weights(deleted_id);
+  loop_.run_for(1s);
+  store.get_shares().delete_version(deleted_id);
+  loop_.run_for(20s);
+  EXPECT_FALSE(outcomes.at(deleted_id));
+  EXPECT_EQ(catalog.get_versions().size(), 4);
+  EXPECT_EQ(count_plans(), 4);
+}
+
 TEST_F(ModelLifecycleTest, OnlyTheOwnerGetsTheDigestOfAVersionsLabels) {
   publish_versions();
   EXPECT_NE(list_models().versions.at(second_[0].version->id).label_digest, "");

@@ -14,7 +14,6 @@ from pathlib import Path
 
 from compiler_fixtures import GraphBuilder
 from harness.cluster import Cluster, get_server_names
-from harness.json_lines import Json
 from harness.polling import wait_until
 from harness.processes import read_cpu_time_s
 from harness.programs import DEFAULT_BINARY, Program
@@ -55,23 +54,27 @@ def measure_idle_cores(cluster: Cluster) -> list[float]:
     return [(end_s - start_s) / IDLE_DURATION_S for start_s, end_s in times_s]
 
 
-def scan_each_model(cluster: Cluster, models: list[Path], rate: float, options: argparse.Namespace) -> list[Json]:
+def write_trace(models: list[Path], start_time_s: float, rate: float, directory: Path) -> Path:
     lines = [
-        {"time_s": index / rate, "hospital": index % 4, "scan_index": 0, "model": model.stem}
+        {"time_s": start_time_s + index / rate, "hospital": index % 4, "scan_index": 0, "model": model.stem}
         for index, model in enumerate(models)
     ]
-    trace = options.work_directory / "trace.jsonl"
+    trace = directory / "trace.jsonl"
     trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
-    return run_trace(cluster, trace, models, options.work_directory / "scans")
+    return trace
 
 
-def time_recovery(cluster: Cluster, name: str, models: list[Path], options: argparse.Namespace) -> float:
+def time_recovery(cluster: Cluster, name: str, models: list[Path], directory: Path) -> float:
     """From the start of the killed server `name` until each model has a result."""
-    cluster.kill_node(name)
-    start_time_s = time.monotonic()
-    cluster.restart_node(name)
-    history = scan_each_model(cluster, models, 1000, options)
-    recovery_s = time.monotonic() - start_time_s
+    restart_times_s = []
+
+    def restart_server() -> None:
+        cluster.kill_node(name)
+        restart_times_s.append(time.time())
+        cluster.restart_node(name)
+
+    history = run_trace(cluster, write_trace(models, 2, 1000, directory), models, directory / "scans", restart_server)
+    recovery_s = float(max(line["completion_unix_time_s"] for line in history)) - restart_times_s[0]
     print(f"restart of {name}: {recovery_s:.1f} s; {describe_latencies(history)}", flush=True)
     return recovery_s if all(line["status"] == "succeeded" for line in history) else float("inf")
 
@@ -80,8 +83,10 @@ def measure_pair(cluster: Cluster, models: list[Path], options: argparse.Namespa
     """Returns whether the limits hold."""
     idle_cores = measure_idle_cores(cluster)
     print(f"idle: {idle_cores[0]:.3f} cores at the leader, {idle_cores[1]:.3f} at the follower", flush=True)
-    print(f"{options.rate} scans/s:", describe_latencies(scan_each_model(cluster, models, options.rate, options)))
-    recovery_times_s = [time_recovery(cluster, name, models, options) for name in get_server_names(0)]
+    directory = options.work_directory
+    history = run_trace(cluster, write_trace(models, 0, options.rate, directory), models, directory / "scans")
+    print(f"{options.rate} scans/s:", describe_latencies(history), flush=True)
+    recovery_times_s = [time_recovery(cluster, name, models, directory) for name in get_server_names(0)]
     return max(idle_cores) < MAX_IDLE_CORES and max(recovery_times_s) <= MAX_RECOVERY_S
 
 
@@ -95,7 +100,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     options = parser.parse_args()
 
-    # `twinfer load` prepares each scan for each model before its first request, which counts toward the recovery.
+    # `twinfer load` prepares each scan for each model before its first request.
     (options.work_directory / "scans").mkdir(parents=True)
     shutil.copy(min(options.scans.glob("*.*")), options.work_directory / "scans")
     source = compile_classifier(options)

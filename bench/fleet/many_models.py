@@ -10,7 +10,9 @@ import hashlib
 import json
 import random
 import statistics
+import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from create_trace import HOSPITAL_COUNT, draw_arrivals
@@ -18,7 +20,7 @@ from harness.cluster import Cluster, get_server_names
 from harness.json_lines import Json, parse_json_lines
 from harness.polling import wait_until
 from harness.processes import read_cpu_time_s
-from harness.programs import DEFAULT_BINARY, Program
+from harness.programs import DEFAULT_BINARY, Program, check_exit_code
 
 DIGEST_BYTES = 32
 
@@ -91,11 +93,20 @@ def read_costs(cluster: Cluster, pair_count: int) -> dict[str, float]:
     }
 
 
-def run_trace(cluster: Cluster, trace: Path, models: list[Path], scans: Path) -> list[Json]:
-    """Returns the history, and leaves it beside the trace."""
+def run_trace(
+    cluster: Cluster, trace: Path, models: list[Path], scans: Path, on_started: Callable[[], None] = lambda: None
+) -> list[Json]:
+    """Calls `on_started` at the trace's time 0. Returns the history, and leaves it beside the trace."""
     history_path = trace.with_name("history.jsonl")
     flags = ["--scans", scans, "--trace", trace, "--history", history_path, "--deadline-s", 60]
-    cluster.run_twinfer("load", "--cluster", cluster.file, *flags, "--verify", *models, timeout_s=3600)
+    command = cluster.program.build_command("load", "--cluster", cluster.file, *flags, "--verify", *models)
+    messages = []
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+        for message in process.stderr or []:
+            messages.append(message)
+            if message.startswith("submitting"):
+                on_started()
+    check_exit_code(subprocess.CompletedProcess(command, process.returncode, "", "".join(messages)))
     return parse_json_lines(history_path.read_text())
 
 

@@ -51,6 +51,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
            .measure_supply = create_supply_measurement(get_pipeline_options(config_), resources.generation_parameters,
                                                        resources.workers.get_thread_count()),
            .plans_in_parallel = resources.plans_in_parallel,
+           .planner = resources.planner,
            .check_model = create_model_check(config_, get_pipeline_options(config_), resources.generation_parameters),
            .get_transfer_bytes_per_s =
                [this] {
@@ -222,6 +223,7 @@ void Server::answer_server(const wire::VendorRequest& request, Callback<void(wir
 }
 
 void Server::destroy_session() {
+  const BackgroundWiper::Scope wiper_scope(context_.wiper);
   retention_timer_.cancel_callbacks();
   retained_weights_ = model_store_.get_shares().list_loaded_models();
   session_.reset();
@@ -234,6 +236,7 @@ void Server::start_session(Handshake handshake) {
   }
   context_.loop.post_after(kWeightRetentionTime, retention_timer_.bind_callback([this] {
     retention_timer_.cancel_callbacks();
+    const BackgroundWiper::Scope wiper_scope(context_.wiper);
     retained_weights_.clear();
   }));
   placement_.set_session_memory(std::min(context_.get_session_memory_bytes(), handshake.partner_memory_bytes));
@@ -334,7 +337,8 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
   status.set_link_loss_fraction(metrics_.link_loss_fraction.Value());
   status.set_failed_check_count(failed_checks_.get_failure_count());
   for (const auto& [version_id, served] : catalog_.get_versions()) {
-    (*status.mutable_plan_digests())[version_id.to_hex()] = wire::format_digest(served->plan->digest);
+    (*status.mutable_plan_digests())[version_id.to_hex()] =
+        served->is_planned ? wire::format_digest(served->plan->digest) : "";
     if (!catalog_.is_active(*served)) {
       status.add_inactive_versions(version_id.to_hex());
     }
