@@ -58,5 +58,43 @@ TEST_F(ModelUploadTest, StalledServersDelayNoOtherUpload) {
   }
 }
 
+class ParallelUploadTest : public ::testing::Test, protected LifecycleCluster {
+ protected:
+  void begin_uploads(uint8_t first_index, uint8_t upload_count) {
+    for (uint8_t index = first_index; index < first_index + upload_count; ++index) {
+      processes_[0]->store->get_shares().begin_upload("tiny", ModelVersionId{{index}}, 100, /*is_copy=*/false,
+                                                      [](const auto& /*progress*/) {});
+      loop_.run_for(1s);
+    }
+  }
+  bool can_write_chunk(uint8_t index) {
+    return wait_for_result<Result<wire::UploadProgress>>([&](auto on_done) {
+             processes_[0]->store->get_shares().write_chunk(ModelVersionId{{index}}, 0, Buffer::create_zeroed(10),
+                                                            on_done);
+           })
+        .is_ok();
+  }
+};
+
+TEST_F(ParallelUploadTest, EachVendorConnectionKeepsItsUploadBesideACopy) {
+  constexpr uint8_t kUploadCount = model_store::ModelService::kMaxVendorConnectionCount + 1;
+  begin_uploads(1, kUploadCount);
+  EXPECT_TRUE(can_write_chunk(1));
+  begin_uploads(100, 1);
+  EXPECT_FALSE(can_write_chunk(2));
+  EXPECT_TRUE(can_write_chunk(3));
+}
+
+TEST_F(ParallelUploadTest, OnlyFourAbandonedUploadsKeepTheirFiles) {
+  begin_uploads(1, 10);
+  for (uint8_t index = 1; index <= 10; ++index) {
+    ASSERT_TRUE(can_write_chunk(index));
+  }
+  loop_.run_for(model_store::ModelService::kIdleTimeout);
+  begin_uploads(100, 1);
+  EXPECT_LE(std::ranges::count_if(disks_[0]->files, [](const auto& file) { return file.first.ends_with(".partial"); }),
+            4);
+}
+
 }  // namespace
 }  // namespace twinfer

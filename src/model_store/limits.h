@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 
+#include "base/event_loop.h"
 #include "model/model_file.h"
 #include "model_store/catalog.h"
 
@@ -13,7 +14,10 @@ struct ModelStoreLimits {
   size_t max_version_count = 256;
   // Of one share file, which takes twice its size in memory while it is read. Only the disk limits their sum.
   size_t max_share_bytes = model::kMaxModelFileBytes;
+  // Beyond this count, an upload ends after `upload_idle_timeout`, and its partial file is deleted.
   size_t max_partial_upload_count = 4;
+  Duration upload_idle_timeout = std::chrono::minutes(5);
+  size_t max_active_upload_count = 17;  // One for each connection from a vendor, and one copy.
   // Of retirements, of other records and of registers, each. It does not apply to those of a stored version.
   size_t max_record_count = 4096;
   size_t max_queued_operation_count = 8192;

@@ -289,9 +289,16 @@ bool ShareStore::report_if_stored(ModelVersionId version_id, ProgressCallback& o
   return entry != share_byte_counts_.end();
 }
 
-void ShareStore::evict_lru_upload() {
-  upload_byte_counts_.erase(std::ranges::min_element(
-      upload_byte_counts_, {}, [this](const auto& entry) { return upload_activity_times_.at(entry.first); }));
+void ShareStore::evict_lru_uploads() {
+  while (upload_byte_counts_.size() >= limits_.max_partial_upload_count) {
+    const auto oldest = std::ranges::min_element(
+        upload_byte_counts_, {}, [this](const auto& entry) { return upload_activity_times_.at(entry.first); });
+    if (upload_byte_counts_.size() < limits_.max_active_upload_count &&
+        loop_.get_time() - upload_activity_times_.at(oldest->first) < limits_.upload_idle_timeout) {
+      return;
+    }
+    upload_byte_counts_.erase(oldest);
+  }
 }
 
 void ShareStore::begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,
@@ -303,8 +310,8 @@ void ShareStore::begin_upload(const std::string& model_name, ModelVersionId vers
       return {};
     }
     TWINFER_RETURN_IF_ERROR(check_capacity(byte_count));
-    if (!upload_byte_counts_.contains(version_id) && upload_byte_counts_.size() >= limits_.max_partial_upload_count) {
-      evict_lru_upload();
+    if (!upload_byte_counts_.contains(version_id)) {
+      evict_lru_uploads();
     }
     std::erase_if(upload_activity_times_,
                   [this](const auto& entry) { return !upload_byte_counts_.contains(entry.first); });

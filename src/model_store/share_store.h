@@ -69,7 +69,7 @@ class ShareStore {
   // Verifies one stored share per second, in the order of the ids above `previous_id`.
   void schedule_scrub(std::optional<ModelVersionId> previous_id = std::nullopt);
   void finish_planning(ModelVersionId version_id, Result<std::shared_ptr<const StoredModel>> model);
-  void evict_lru_upload();
+  void evict_lru_uploads();
   // The catalog keeps a version whose file fails, since a session may have its weights.
   void verify_stored_share(ModelVersionId version_id);
   // Lets an upload or a copy replace the file.

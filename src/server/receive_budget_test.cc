@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "wire/protocol_versions.h"
 
 namespace twinfer::server {
