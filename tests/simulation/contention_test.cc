@@ -451,10 +451,14 @@ class SlowModelTest : public SimulationTest {
     ASSERT_TRUE(simulation_->publish_model("large", ModelKind::kScaledResNet, true));
     simulation_->run_for(60s);
   }
-  // The first hospital sends kFastScanCount live scans of the tiny model meanwhile.
-  void flood_large_model(Priority priority, double fast_scans_per_s) {
+  // The first hospital sends kFastScanCount live scans of the tiny model meanwhile. After `study_index` of them, a third
+  // sends a study for the large model.
+  void flood_large_model(Priority priority, double fast_scans_per_s, std::optional<size_t> study_index = {}) {
     start_with_large_model();
     for (size_t index = 0; index < kFastScanCount; ++index) {
+      for (size_t count = 0; index == study_index && count < admission::kStudyScanCount; ++count) {
+        simulation_->get_hospital(2).submit_model_scan("large", 60s, Priority::kLive);
+      }
       while (simulation_->get_hospital(1).get_open_request_count() < 12) {
         simulation_->get_hospital(1).submit_model_scan("large", 600s, priority);
       }
@@ -479,6 +483,18 @@ TEST_F(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
+TEST_F(SlowModelTest, ItsFloodLeavesTheBundlesOfAnotherHospitalsStudy) {
+  scenario_.hospital_count = 3;
+  scenario_.server.model_latency_targets["large"] = 20s;
+  for (const Priority priority : {Priority::kBackfill, Priority::kLive}) {
+    flood_large_model(priority, 1.5, /*study_index=*/120);
+    EXPECT_EQ(count_results(0, 3s), kFastScanCount);
+    EXPECT_GE(count_results(1, 1h), 8);
+    EXPECT_EQ(count_results(2, 20s), admission::kStudyScanCount);
+    for (size_t h : {1, 2}) for (auto& r : simulation_->get_hospital(h).get_history()) if (r.response_time) std::cout << h << " " << to_seconds(r.submission_time.time_since_epoch()) << " " << to_seconds(r.response_time->time_since_epoch()) << " " << int(r.status) << "\n"; // DEBUG
+  }
+}
+
 TEST_F(SlowModelTest, HasTheBundlesOfAStudyBesideAPoolThatCouldFillTheMemory) {
   scenario_.server.pool_bundle_count = 100'000;
   scenario_.server.model_latency_targets["large"] = 60s;
@@ -492,8 +508,7 @@ TEST_F(SlowModelTest, HasTheBundlesOfAStudyBesideAPoolThatCouldFillTheMemory) {
       << simulation_->get_hospital(1).get_history().back().error_message;
 }
 
-// A known issue. Alone, the tiny model is timely at this rate.
-TEST_F(SlowModelTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool) {
+TEST_F(SlowModelTest, LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool) {
   flood_large_model(Priority::kBackfill, 3);
   EXPECT_EQ(count_results(0, 3s), kFastScanCount);
 }

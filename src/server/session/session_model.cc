@@ -79,6 +79,7 @@ wire::PeerMessage encode_bundle_order(WeightMaskId mask_id, const supply::Bundle
   message.mutable_bundle_order()->set_bundle_id(order.bundle_id.to_bytes());
   message.mutable_bundle_order()->set_weight_mask_id(mask_id.to_bytes());
   message.mutable_bundle_order()->set_dealer_name(order.dealer_name);
+  message.mutable_bundle_order()->set_is_preemptible(order.is_preemptible);
   return message;
 }
 

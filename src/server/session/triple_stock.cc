@@ -7,7 +7,7 @@ const TripleStock::Entry* TripleStock::find_next_entry() const {
   return entry == entries_.end() ? nullptr : &*entry;
 }
 
-Status TripleStock::order_triples(WeightMaskRegistry::MaskState& mask, Duration pacing_duration) {
+Status TripleStock::order_triples(WeightMaskRegistry::MaskState& mask, Duration pacing_duration, bool is_preemptible) {
   // The roles send and store different amounts, so they alternate.
   const std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
   const std::string& dealer_name = dealers[order_count_++ % dealers.size()].name;
@@ -15,7 +15,7 @@ Status TripleStock::order_triples(WeightMaskRegistry::MaskState& mask, Duration 
   ++mask.assigned_count;
   ++open_count_;
   Entry& entry =
-      entries_.emplace_back(Entry{.order = {BundleId::generate(session_.server.random), dealer_name, pacing_duration},
+      entries_.emplace_back(Entry{.order = {BundleId::generate(session_.server.random), dealer_name, pacing_duration, is_preemptible},
                                   .mask = &mask,
                                   .order_reservation = std::move(reservation)});
   wire::PeerMessage message = encode_bundle_order(mask.mask.id, entry.order);

@@ -37,7 +37,7 @@ class TripleStock {
   const Entry* find_next_entry() const;
 
   // Requires get_order_bytes() of free memory, and a mask that can take another order.
-  Status order_triples(WeightMaskRegistry::MaskState& mask, Duration pacing_duration);
+  Status order_triples(WeightMaskRegistry::MaskState& mask, Duration pacing_duration, bool is_preemptible);
   // Returns false unless `bundle_id` is an open order of this stock.
   bool handle_partner_outcome(BundleId bundle_id);
   // Removes find_next_entry(). The caller orders its bundle, and inherits its assignment to the mask.

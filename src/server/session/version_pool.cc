@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "wire/protocol_versions.h"
+
 namespace twinfer::server {
 namespace {
 
@@ -18,6 +20,7 @@ VersionPool::VersionPool(const SessionContext& session, SessionModel model, Memo
       model_(std::move(model)),
       memory_(memory),
       selector_(selector),
+      preemptible_selector_(session.server.loop, session.server.config.bundle_timeout),
       masks_(session, model_, memory),
       triples_(session, model_, memory) {}
 
@@ -41,7 +44,7 @@ TimePoint VersionPool::get_oldest_order_time() const {
 }
 
 std::vector<supply::DealerInfo> VersionPool::list_dealers() const {
-  std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
+  std::vector<supply::DealerInfo> dealers = is_preemptible_ ? session_.source.get_preemptible_dealers() : session_.source.get_dealers();
   if (!refusals_.empty()) {
     std::set<std::string> names;
     for (const auto& refusal : refusals_) {
@@ -85,11 +88,12 @@ Result<bool> VersionPool::order_bundle() {
     return (refusals_.contains(entry.name) && server.loop.get_time() < refusals_.at(entry.name).retry_time) ||
            (triples != nullptr && entry.name != triples->order.dealer_name);
   });
+  DealerSelector& selector = get_selector(is_preemptible_);
   const supply::DealerInfo* dealer = nullptr;
   for (const Party party : {preferred_party, get_partner(preferred_party)}) {
     if (dealer == nullptr && memory_.get_free_bytes(party) >= half_bytes[protocol::kRole1] + extra_bytes &&
         memory_.get_free_bytes(get_partner(party)) >= half_bytes[protocol::kRole0] + extra_bytes) {
-      dealer = selector_.select_dealer(dealers, party, /*is_paced=*/pacing_duration_ > Duration::zero());
+      dealer = selector.select_dealer(dealers, party, /*is_paced=*/pacing_duration_ > Duration::zero());
     }
   }
   if (dealer == nullptr) {
@@ -104,15 +108,23 @@ Result<bool> VersionPool::order_bundle() {
     ++mask->assigned_count;
   }
   const auto slot =
-      slots_.insert(slots_.end(), Slot{.order = {bundle_id, dealer->name, pacing_duration_},
+      slots_.insert(slots_.end(), Slot{.order = {bundle_id, dealer->name, pacing_duration_, is_preemptible_},
                                        .mask = mask,
                                        .order_time = server.loop.get_time(),
                                        .due_time = server.loop.get_time() + pacing_duration_,
-                                       .timeout = selector_.record_order(dealer->name),
+                                       .timeout = selector.record_order(dealer->name),
                                        .reservation = memory_.reserve_bytes(assign_to_parties(half_bytes, leader_role)),
                                        .order_reservation = memory_.reserve_on_both(model_->cost.order_memory_bytes),
                                        .half = std::nullopt});
   session_.link.send_control_message(encode_bundle_order(mask->mask.id, slot->order));
+  if (is_preemptible_) {
+    slot->order.announce_pad_part = [&link = session_.link, bundle_id](size_t iteration_count) {
+      wire::PeerMessage message;
+      message.mutable_pad_part()->set_bundle_id(bundle_id.to_bytes());
+      message.mutable_pad_part()->set_iteration_count(iteration_count);
+      link.send_control_message(message);
+    };
+  }
   const auto store_half = [this, slot](Result<protocol::BundleHalf> half) {
     if (half.is_ok()) {
       slot->half = *std::move(half);
@@ -129,9 +141,14 @@ Result<bool> VersionPool::order_bundle() {
 Result<bool> VersionPool::order_triples() {
   MaskState* mask = masks_.find_assignable_mask();
   if (mask != nullptr) {
-    TWINFER_RETURN_IF_ERROR(triples_.order_triples(*mask, pacing_duration_));
+    TWINFER_RETURN_IF_ERROR(triples_.order_triples(*mask, pacing_duration_, is_preemptible_));
   }
   return mask != nullptr;
+}
+
+void VersionPool::set_preemptible(bool is_preemptible) {
+  is_preemptible_ = is_preemptible && !session_.server.has_dealers() &&
+                    session_.link.get_protocol_version() >= wire::kFirstPeerVersionWithPreemptibleOrders;
 }
 
 void VersionPool::pace_refill(const admission::OrderPlan& plan) {
@@ -169,7 +186,7 @@ void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
     slot->order_reservation = {};
     has_last_order_failed_ = false;
     refusals_.erase(slot->order.dealer_name);
-    selector_.record_delivery(slot->order.dealer_name, slot->order_time, slot->due_time);
+    get_selector(slot->order.is_preemptible).record_delivery(slot->order.dealer_name, slot->order_time, slot->due_time);
   }
   session_.request_update();
 }
@@ -212,9 +229,9 @@ void VersionPool::fail_slot(SlotIterator slot, const Error& error) {
   const TimePoint now = session_.server.loop.get_time();
   if (error.code == dealer::kOrderRefusalCode) {  // The dealer still supplies other versions.
     refusals_.insert_or_assign(slot->order.dealer_name, Refusal{error, now + kRefusedOrderRetryDelay});
-    selector_.record_cancellation(slot->order.dealer_name);
+    get_selector(slot->order.is_preemptible).record_cancellation(slot->order.dealer_name);
   } else {
-    selector_.record_failure(slot->order.dealer_name, now - slot->due_time);
+    get_selector(slot->order.is_preemptible).record_failure(slot->order.dealer_name, now - slot->due_time);
   }
   drop_slot(slot);
 }
@@ -225,7 +242,7 @@ bool VersionPool::drop_newest_slot() {
     return false;
   }
   if (!slot->is_ready()) {
-    selector_.record_cancellation(slot->order.dealer_name);
+    get_selector(slot->order.is_preemptible).record_cancellation(slot->order.dealer_name);
   }
   drop_slot(std::prev(slot.base()));
   return true;

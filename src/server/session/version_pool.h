@@ -77,6 +77,9 @@ class VersionPool {
   const TripleStock& get_triples() const { return triples_; }
   // Returns false without ready triples.
   bool drop_newest_triples() { return triples_.drop_newest_entry(); }
+  // Whether other orders pass the version's next ones. Has no effect with dealers, or with a partner that cannot.
+  void set_preemptible(bool is_preemptible);
+  bool is_preemptible() const { return is_preemptible_; }
   // Sets the due times of the incomplete bundles and weight masks. Call it before ordering.
   void pace_refill(const admission::OrderPlan& plan);
   // Returns false if the bundle is not in this pool.
@@ -123,6 +126,7 @@ class VersionPool {
   bool can_drop(const Slot& slot) const { return slot.is_ready() || session_.source.can_abort_work(); }
   // The source's dealers, and the replacements of those that have refused this version.
   std::vector<supply::DealerInfo> list_dealers() const;
+  DealerSelector& get_selector(bool is_preemptible) { return is_preemptible ? preemptible_selector_ : selector_; }
   void handle_half(SlotIterator slot, const Status& outcome);
   void fail_slot(SlotIterator slot, const Error& error);
   void drop_slot(SlotIterator slot);
@@ -131,12 +135,14 @@ class VersionPool {
   SessionModel model_;
   MemoryBudget& memory_;
   DealerSelector& selector_;
+  DealerSelector preemptible_selector_;  // Those orders' latencies must not shrink the other orders' windows.
   WeightMaskRegistry masks_;
   TripleStock triples_;
   std::list<Slot> slots_;                    // Oldest first.
   std::map<std::string, Refusal> refusals_;  // By dealer.
   size_t running_scan_count_ = 0;
   bool has_served_ = false;
+  bool is_preemptible_ = false;
   bool has_last_order_failed_ = false;
   Duration pacing_duration_{};
 };
