@@ -451,8 +451,8 @@ class SlowModelTest : public SimulationTest {
     ASSERT_TRUE(simulation_->publish_model("large", ModelKind::kScaledResNet, true));
     simulation_->run_for(60s);
   }
-  // The first hospital sends kFastScanCount live scans of the tiny model meanwhile. After `study_index` of them, a third
-  // sends a study for the large model.
+  // The first hospital sends kFastScanCount live scans of the tiny model meanwhile. After `study_index` of them, a
+  // third sends a study for the large model.
   void flood_large_model(Priority priority, double fast_scans_per_s, std::optional<size_t> study_index = {}) {
     start_with_large_model();
     for (size_t index = 0; index < kFastScanCount; ++index) {
@@ -491,7 +491,6 @@ TEST_F(SlowModelTest, ItsFloodLeavesTheBundlesOfAnotherHospitalsStudy) {
     EXPECT_EQ(count_results(0, 3s), kFastScanCount);
     EXPECT_GE(count_results(1, 1h), 8);
     EXPECT_EQ(count_results(2, 20s), admission::kStudyScanCount);
-    for (size_t h : {1, 2}) for (auto& r : simulation_->get_hospital(h).get_history()) if (r.response_time) std::cout << h << " " << to_seconds(r.submission_time.time_since_epoch()) << " " << to_seconds(r.response_time->time_since_epoch()) << " " << int(r.status) << "\n"; // DEBUG
   }
 }
 

@@ -184,12 +184,16 @@ void BundleInventory::update_demand() {
   const TimePoint now = session_.server.loop.get_time();
   const double elapsed_s = to_seconds(now - update_time_.value_or(now));
   const double decay = std::exp(-elapsed_s / to_seconds(admission::kDemandDecayTime));
-  const auto get_order_time = [](const auto& entry) {
-    return entry.second.pool == nullptr ? TimePoint::max() : entry.second.pool->get_oldest_order_time();
-  };
-  if (const auto oldest = std::ranges::min_element(versions_, {}, get_order_time);
-      oldest != versions_.end() && get_order_time(*oldest) != TimePoint::max()) {
-    oldest->second.supply_time_s += elapsed_s;
+  for (const bool is_preemptible : {false, true}) {
+    const auto get_order_time = [=](const auto& entry) {
+      const VersionPool* pool = entry.second.pool.get();
+      return pool == nullptr || pool->is_preemptible() != is_preemptible ? TimePoint::max()
+                                                                         : pool->get_oldest_order_time();
+    };
+    if (const auto oldest = std::ranges::min_element(versions_, {}, get_order_time);
+        oldest != versions_.end() && get_order_time(*oldest) != TimePoint::max()) {
+      oldest->second.supply_time_s += elapsed_s;
+    }
   }
   update_time_ = now;
   consumed_bundles_per_s_ *= decay;
@@ -272,6 +276,9 @@ size_t BundleInventory::update_group_plans(const std::map<ModelVersionId, size_t
           std::min(version.plan.target_slot_count, std::max<size_t>(fitting_count, admission::kStudyScanCount));
       version.plan.orderable_slot_count = std::min(version.plan.orderable_slot_count, version.plan.target_slot_count);
     }
+    const auto has_live_requests = [](const auto& entry) { return entry.second.demand.has_live_requests(); };
+    version.pool->set_preemptible(
+        is_slower || (version.demand.has_only_backfill() && std::ranges::any_of(versions_, has_live_requests)));
     version.pool->pace_refill(version.plan);
     planned_bytes += plans[index].target_slot_count * supplies[index].slot_bytes;
   }
@@ -304,11 +311,26 @@ size_t BundleInventory::get_faster_reserve_bytes(const SessionVersion& version) 
   return bundle_bytes + 2 * admission::kStudyScanCount * scan_bytes;
 }
 
-bool BundleInventory::must_defer_scan(ModelVersionId version_id) const {
+// A slower model's bundle takes a large part of its target, so live scans cannot wait for a replacement.
+size_t BundleInventory::count_reserved_bundles(ModelVersionId version_id) const {
   const SessionVersion& version = versions_.at(version_id);
-  return version.has_running_scan() && std::ranges::any_of(versions_, [&](const auto& entry) {
-           return is_faster(entry.second, version) && is_refilling(entry.second);
-         });
+  if (!has_faster_version(version)) {
+    return 0;
+  }
+  // A scan would take the link from a faster model's refill. Late requests keep one scan per latency target.
+  const bool is_starved = !version.has_running_scan() && !version.demand.has_only_backfill() &&
+                          session_.server.loop.get_time() >= version.consumption_time + get_latency_target(version);
+  if (!is_starved && std::ranges::any_of(versions_, [&](const auto& entry) {
+        return is_faster(entry.second, version) && is_refilling(entry.second);
+      })) {
+    return SIZE_MAX;
+  }
+  // The pool is as full as it can be unless an order is open, or waits for the supply or for a scan's memory.
+  const bool is_growing =
+      version.has_running_scan() || version.pool->get_oldest_order_time() != TimePoint::max() ||
+      (version.pool->get_slot_count() < version.plan.target_slot_count && must_yield_supply(version));
+  const size_t full_count = is_growing ? version.plan.target_slot_count : version.pool->get_slot_count();
+  return std::min<size_t>(admission::kStudyScanCount, std::max<size_t>(full_count, 1) - 1);
 }
 
 size_t BundleInventory::get_scan_memory_bytes(ModelVersionId version_id) const {
@@ -318,8 +340,8 @@ size_t BundleInventory::get_scan_memory_bytes(ModelVersionId version_id) const {
          std::min(available_bytes, version.has_running_scan() ? get_faster_reserve_bytes(version) : 0);
 }
 
-// Backfill and slower models wait while live scans need the supply at its full speed. A pair generates its orders in
-// sequence and cannot abort one, so they also have only one open order.
+// Backfill and slower models wait while live scans need the supply at its full speed. A pair cannot abort an order or
+// free its memory, so they also have only one open order. A preemptible one waits by itself.
 bool BundleInventory::must_yield_supply(const SessionVersion& version, const SessionVersion& other) const {
   if (other.pool == nullptr || !other.demand.has_live_requests() ||
       !(version.demand.has_only_backfill() || is_faster(other, version))) {
@@ -331,7 +353,12 @@ bool BundleInventory::must_yield_supply(const SessionVersion& version, const Ses
   if (version.demand.has_only_backfill()) {
     return other.plan.pacing_duration == Duration::zero() && other.pool->get_oldest_order_time() != TimePoint::max();
   }
-  return is_refilling(other) && version.supply_time_s >= admission::kMinSupplyFraction * other.supply_time_s;
+  return !version.pool->is_preemptible() && is_refilling(other) &&
+         version.supply_time_s >= admission::kMinSupplyFraction * other.supply_time_s;
+}
+
+bool BundleInventory::must_yield_supply(const SessionVersion& version) const {
+  return std::ranges::any_of(versions_, [&](const auto& entry) { return must_yield_supply(version, entry.second); });
 }
 
 size_t BundleInventory::count_starting_bytes(const SessionVersion& version) const {
@@ -384,7 +411,7 @@ bool BundleInventory::must_defer_order(const SessionVersion& version) const {
   const size_t reserve_bytes = get_faster_reserve_bytes(version);
   return (reserve_bytes > 0 && pool.get_slot_count() > 0 &&
           memory_.get_free_bytes() < pool.get_next_scan_bytes() + reserve_bytes) ||
-         std::ranges::any_of(versions_, [&](const auto& entry) { return must_yield_supply(version, entry.second); });
+         must_yield_supply(version);
 }
 
 Status BundleInventory::order_bundles() {

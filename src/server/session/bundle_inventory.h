@@ -38,8 +38,8 @@ class BundleInventory {
   size_t get_available_bytes(ModelVersionId version_id) const { return arbiter_.get_available_bytes(version_id); }
   // The same, less what a loaded version's further scans must leave to faster models.
   size_t get_scan_memory_bytes(ModelVersionId version_id) const;
-  // Whether a loaded version's further scans would take the link from a faster model's refill.
-  bool must_defer_scan(ModelVersionId version_id) const;
+  // The ready bundles of a loaded version that bulk scans must leave, because it is slower than another.
+  size_t count_reserved_bundles(ModelVersionId version_id) const;
   // Those that are loaded, or that clients wait for.
   std::vector<ModelVersionId> list_versions() const;
   Status check_version(ModelVersionId version_id) const { return loader_.check_version(version_id); }
@@ -63,6 +63,7 @@ class BundleInventory {
   // For the missing bundles and two studies of the faster versions.
   size_t get_faster_reserve_bytes(const SessionVersion& version) const;
   bool must_yield_supply(const SessionVersion& version, const SessionVersion& other) const;
+  bool must_yield_supply(const SessionVersion& version) const;
   // 0 unless the version is preparing its first bundle.
   size_t count_starting_bytes(const SessionVersion& version) const;
   // Of the `candidates`, in their order.

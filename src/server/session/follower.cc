@@ -63,6 +63,10 @@ Status Follower::handle_message(const wire::PeerMessage& message) {
       return close_weight_mask(message.weight_mask_id_to_close());
     case wire::PeerMessage::kBundleOrder:
       return order_bundle(message.bundle_order());
+    case wire::PeerMessage::kPadPart: {
+      TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(message.pad_part().bundle_id()));
+      return session_.source.add_pad_part(bundle_id, message.pad_part().iteration_count());
+    }
     case wire::PeerMessage::kBundleIdToDrop:
       return drop_bundle(message.bundle_id_to_drop());
     case wire::PeerMessage::kRelease:
@@ -195,7 +199,8 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
     return make_error(ErrorCode::kProtocolViolation, "the leader ordered bundle {} twice", bundle_id.to_hex());
   }
   TWINFER_RETURN_IF_ERROR(check_memory());
-  const supply::BundleOrder source_order{bundle_id, order.dealer_name(), admission::kMaxRefillDuration};
+  const supply::BundleOrder source_order{bundle_id, order.dealer_name(), admission::kMaxRefillDuration,
+                                         order.is_preemptible()};
   if (order.has_only_triples()) {
     return order_triples(mask, source_order);
   }

@@ -137,8 +137,7 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
   }
   const size_t fitting_count =
       inventory_.get_scan_memory_bytes(version_id) / pool->get_model().tiled->scan_memory_bytes;
-  const size_t bundle_count =
-      inventory_.must_defer_scan(version_id) ? 0 : pool->get_usable_count(load.running_count == 0);
+  const size_t bundle_count = pool->get_usable_count(load.running_count == 0);
   load.set_resources({{{bundle_count, inventory_.get_plan(version_id).target_slot_count},
                        {fitting_count, fitting_count + load.running_count},
                        {max_scan_count - load.running_count, max_scan_count}}});
@@ -148,6 +147,11 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
   // Other versions' scans may keep the pair busy, and this version at its reserve, for any length of time.
   if (!pool->has_running_scan() && load.slot_count > 0) {
     load.spare_slot_count = std::max(load.spare_slot_count, 1U);
+  }
+  const size_t unreserved_count = bundle_count - std::min(bundle_count, inventory_.count_reserved_bundles(version_id));
+  if (unreserved_count < load.spare_slot_count) {
+    load.spare_slot_count = static_cast<uint32_t>(unreserved_count);
+    load.scarcest_resource = admission::Resource::kBundles;
   }
   return load;
 }

@@ -14,10 +14,10 @@ Status TripleStock::order_triples(WeightMaskRegistry::MaskState& mask, Duration 
   MemoryBudget::Reservation reservation = memory_.reserve_on_both(get_order_bytes());
   ++mask.assigned_count;
   ++open_count_;
-  Entry& entry =
-      entries_.emplace_back(Entry{.order = {BundleId::generate(session_.server.random), dealer_name, pacing_duration, is_preemptible},
-                                  .mask = &mask,
-                                  .order_reservation = std::move(reservation)});
+  Entry& entry = entries_.emplace_back(
+      Entry{.order = {BundleId::generate(session_.server.random), dealer_name, pacing_duration, is_preemptible},
+            .mask = &mask,
+            .order_reservation = std::move(reservation)});
   wire::PeerMessage message = encode_bundle_order(mask.mask.id, entry.order);
   message.mutable_bundle_order()->set_has_only_triples(true);
   session_.link.send_control_message(message);

@@ -44,7 +44,8 @@ TimePoint VersionPool::get_oldest_order_time() const {
 }
 
 std::vector<supply::DealerInfo> VersionPool::list_dealers() const {
-  std::vector<supply::DealerInfo> dealers = is_preemptible_ ? session_.source.get_preemptible_dealers() : session_.source.get_dealers();
+  std::vector<supply::DealerInfo> dealers =
+      is_preemptible_ ? session_.source.get_preemptible_dealers() : session_.source.get_dealers();
   if (!refusals_.empty()) {
     std::set<std::string> names;
     for (const auto& refusal : refusals_) {
