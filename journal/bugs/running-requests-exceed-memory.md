@@ -9,9 +9,10 @@
 **Fix.** Running requests get half of the limit, by an estimate from the model's input and output sizes. A version takes seven eighths of what is free, and late and
 backfill requests stop at half of that budget. A version without a running request still gets one slot for each priority, so that no size starves.
 
-**Still open.** The script's peak fell only to 979 MiB (one run), which still exceeds the limit. The remainder is not analysed. The estimate omits the buffer cache, the
-uploads in progress, and the copies of up to 32 inputs in one claim.
+**A second cause.** The script's peak fell only to 979 MiB. The process's mappings showed about 70 of glibc's arenas with about 12 MiB each: every HTTP thread had its own, and kept an
+upload's freed buffers below the gateway's trim threshold of 16 MiB. The number of arenas now follows the limit, so that they retain at most an eighth of it: 4 at 512 MiB, and 24 by default. The peak is
+335 and 345 MiB (two runs). The effect of shared arenas on the upload rate is not measured.
 
 **Cost.** With large inputs, fewer scans are in flight: at the default limit, about 170 of 1024x1024. For 224x224, the slots remain the bound.
 
-**Test.** `SlotTableTest.LargeRequestsStayWithinTheMemoryAndLeaveSomeToTheOthers`.
+**Test.** `SlotTableTest.LargeRequestsStayWithinTheMemoryAndLeaveSomeToTheOthers`, and the script.

@@ -30,7 +30,9 @@ shares never fill a window.
 
 **Tests.** `UplinkTest`.
 
-## Still open: many pairs, or a slower uplink
+## Many pairs, or a slower uplink
+
+A [later change](../large-shares.md#a-clients-link) fixed both causes below, and the test passes.
 
 With 16 pairs, the batch finished but needed 266 shares and 43 s as live scans, and 228 shares and 38 s as backfill.
 An independent reviewer (a model) found two causes by reading:

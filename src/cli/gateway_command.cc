@@ -35,9 +35,13 @@ class GatewayService final : public node::NodeService {
 Status run_gateway(const std::string& config_path) {
   // An overlay's buffers then reuse their pages, in place of 2,000 page faults.
   constexpr int kMaxHeapAllocationBytes = 8 << 20;
+  constexpr int kRetainedBytesPerArena = 2 * kMaxHeapAllocationBytes;
   mallopt(M_MMAP_THRESHOLD, kMaxHeapAllocationBytes);
-  mallopt(M_TRIM_THRESHOLD, 2 * kMaxHeapAllocationBytes);
+  mallopt(M_TRIM_THRESHOLD, kRetainedBytesPerArena);
   TWINFER_ASSIGN_OR_RETURN(const gateway::GatewayConfig config, gateway::load_gateway_config(config_path));
+  // By default each HTTP thread has its own arena. Together they may retain an eighth of the memory limit.
+  mallopt(M_ARENA_MAX,
+          static_cast<int>(std::clamp<size_t>(config.node.memory_limit_bytes / 8 / kRetainedBytesPerArena, 2, 64)));
   return node::run_node_process(
       config.node, load_node_file<gateway::load_gateway_config>,
       [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
