@@ -42,11 +42,31 @@ class BrokenPromiseError(Exception):
 SLOW_SCRIPTS = sorted(
     path for path in REPOSITORY.glob("tests/known_issues/*/*.py") if not path.stem.endswith(("_support", "_site"))
 )
+FIXED_SLOW_SCRIPTS = {
+    "client_misses_surviving_pairs",
+    "download_counts_as_silence",
+    "gateway_exceeds_memory_limit",
+    "infer_abandons_batch_on_ready_pair",
+    "large_input_is_never_accepted",
+    "large_masks_get_no_result",
+    "largest_shares_cross_slow_link",
+    "load_abandons_slow_scan",
+    "parallel_publications_fail",
+    "publication_to_many_pairs_makes_no_progress",
+    "slow_client_never_gets_masks",
+    "slow_uploads_exclude_other_hospitals",
+}
+OPEN = pytest.mark.xfail(strict=True, raises=BrokenPromiseError)
 
 
 @pytest.mark.slow_known_issue
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError)
-@pytest.mark.parametrize("path", SLOW_SCRIPTS, ids=lambda path: path.stem)
+@pytest.mark.parametrize(
+    "path",
+    [
+        pytest.param(path, id=path.stem, marks=FIXED if path.stem in FIXED_SLOW_SCRIPTS else OPEN)
+        for path in SLOW_SCRIPTS
+    ],
+)
 def test_open_bug_is_fixed(path, shared_data):
     directories = os.pathsep.join(str(REPOSITORY / name) for name in ["tests", "bench/gateway"])
     result = subprocess.run(
