@@ -37,18 +37,13 @@ struct ScanProgress {
 class LoadTracker {
  public:
   LoadTracker(Duration latency_target, double link_bytes_per_s)
-      : latency_target_(latency_target),
-        link_bytes_per_s_(link_bytes_per_s),
-        tokens_{TokenBuckets(latency_target), TokenBuckets(latency_target)} {}
+      : latency_target_(latency_target), link_bytes_per_s_(link_bytes_per_s), tokens_(latency_target) {}
 
   // Without the slots and the tokens.
   PairLoad get_load(const ScanCost& cost, TimePoint now) const;
-  // Those for the models that yield to a faster one, or for the others.
-  uint32_t count_tokens(const std::string& hospital_name, TimePoint now, bool is_yielding = false) const {
-    return tokens_[is_yielding].count_tokens(hospital_name, now);
+  uint32_t count_tokens(const std::string& hospital_name, TimePoint now) const {
+    return tokens_.count_tokens(hospital_name, now);
   }
-  // Whether a much faster model has finished a scan.
-  bool is_yielding(const ScanCost& cost) const;
   // The order of scans on the link and the workers. Within a version the oldest is first. A model with a higher target
   // yields also once it is overdue, so that its remaining bytes do not all go before a faster model's scans.
   TimePoint get_order_time(const ScanCost& cost, TimePoint start_time) const;
@@ -62,8 +57,7 @@ class LoadTracker {
 
   void record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
                        const ScanCost& cost, TimePoint now) {
-    tokens_[is_yielding(cost)].record_decision(hospital_name, attempt, decision, cost.online_bytes + cost.supply_bytes,
-                                               now);
+    tokens_.record_decision(hospital_name, attempt, decision, cost.online_bytes + cost.supply_bytes, now);
   }
   // See DelayEstimator::record_ping(). Without any call, only the scans' lag shows that the pair has become slower.
   void record_ping(TimePoint now) { delay_estimator_.record_ping(now); }
@@ -130,20 +124,19 @@ class LoadTracker {
     return delay_estimator_.get_total_delay(now) - scan.initial_total_delay;
   }
   // Whether a much faster model has run on the pair.
+  bool is_yielding(const ScanCost& cost) const;
   Duration get_transfer_time(double byte_count, const ScanCost& cost) const;
   // Returns by how much the scan has fallen behind its idle profile since the last update.
   Duration advance_scan(Scan& scan, const ScanProgress& progress, TimePoint now);
   // Returns the delay that the backlog at its start does not explain.
   Duration update_lag(Scan& scan, const Profile& idle_times, TimePoint now) const;
   void update_rate();
-  void set_token_rate(TimePoint now);
 
   Duration latency_target_;
   double link_bytes_per_s_;  // As configured; 0 is unlimited.
   std::map<ModelVersionId, IdleProfile> profiles_;
   std::map<ScanKey, Scan> scans_;
-  // By is_yielding(). In a shortage of bundles, each kind of token then returns only with its own models' admissions.
-  std::array<TokenBuckets, 2> tokens_;
+  TokenBuckets tokens_;
   double bytes_per_s_ = 0;  // Zero before the first scan.
   RateSample sample_;
   TimePoint update_time_;

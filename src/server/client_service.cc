@@ -504,7 +504,7 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
   const Client& client = clients_.at(client_id);
   wire::ClientResponse response;
   wire::LoadReport& own_report = *response.mutable_load() = report;
-  callbacks_.report_tokens(client.connection->get_peer().organisation, own_report);
+  own_report.set_token_count(callbacks_.count_tokens(client.connection->get_peer().organisation));
   for (wire::VersionLoad& version : *own_report.mutable_versions()) {
     version.set_has_expiring_demand(offers_[version.version_id()].has_expiring_demand);
     version.set_has_widespread_expiry(offers_[version.version_id()].has_widespread_expiry);

@@ -121,11 +121,6 @@ admission::ScanCost Leader::get_cost(const VersionPool& pool) const {
           get_planned_latency(session_.server.config, *model.served)};
 }
 
-bool Leader::is_yielding(ModelVersionId version_id) const {
-  const VersionPool* pool = inventory_.find_pool(version_id);
-  return pool != nullptr && tracker_.is_yielding(get_cost(*pool));
-}
-
 admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
   const ServerContext& server = session_.server;
   const VersionPool* pool = inventory_.find_pool(version_id);
@@ -192,7 +187,7 @@ bool Leader::check_admission(AttemptId attempt_id) {
     return false;
   }
   admission::PairLoad load = get_load(request.version_id);
-  load.token_count = tracker_.count_tokens(request.hospital_name, get_time(), is_yielding(request.version_id));
+  load.token_count = count_tokens(request.hospital_name);
   const Decision decision = admission::decide_admission(load, request.attempt_class);
   inventory_.record_demand(request.version_id, request.attempt_class,
                            decision == Decision::kNoBundle || decision == Decision::kNoMemory);
@@ -269,20 +264,6 @@ void Leader::finish_batch(BatchId batch_id) {
   }
   inventory_.find_pool(batch.version_id)->finish_scans(batch.weight_mask_id, batch.scans.size());
   session_.request_update();
-}
-
-// A report has one token count, so a yielding version shows only the slots that its own tokens would give.
-void Leader::report_tokens(const std::string& hospital_name, wire::LoadReport& report) const {
-  report.set_token_count(tracker_.count_tokens(hospital_name, get_time()));
-  const uint32_t yielding_count = tracker_.count_tokens(hospital_name, get_time(), /*is_yielding=*/true);
-  if (yielding_count >= report.token_count()) {
-    return;
-  }
-  for (wire::VersionLoad& version : *report.mutable_versions()) {
-    if (is_yielding(*ModelVersionId::parse_bytes(version.version_id()))) {
-      version.set_slot_count(std::min(version.slot_count(), std::max(version.spare_slot_count(), yielding_count)));
-    }
-  }
 }
 
 void Leader::report_load(wire::LoadReport& report) const {
