@@ -128,6 +128,7 @@ mechanism's formulas and rules.
 - [Placement of models on pairs](model-placement.md)
 - [Slow models beside fast ones](slow-models.md)
 - [Failures at the peak](failures-at-the-peak.md)
+- [A session that outlasts its connections](session-resumption.md)
 
 ## Scheduling in 0.1.0, since replaced
 

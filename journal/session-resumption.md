@@ -43,14 +43,15 @@ cut fails nothing, and a pause replaces nothing. Accepted attempts still fail af
 | A checksum or an OT check fails, or a message breaks the protocol | The session ends as before, which deletes the tokens. It takes both servers to resume, so it does not matter whether the partner hears of it. Failed checks are counted as before |
 | A request or a data connection of an earlier resumption arrives late | Each has a number, and the follower takes only a higher request and a current data connection |
 | The ledger and the audit | They see one session. No format or rule has changed |
-| A version is activated or retired during the cut | After each resumption the servers exchange their lifecycle records, as at a start, and admit nothing before |
+| A version is activated or retired during the cut | After each resumption the servers exchange their lifecycle records, as at a start, and admit nothing before. No attempt from before a timeout gets a result |
 | A certificate is revoked or expires during the cut | Each new connection has a full TLS handshake. A refusal, like any error but a lost connection, ends the session. Bundles of a revoked dealer are dropped before the next admission |
 | The partner is of release 0.3 | Its hello lacks `can_resume_session`. Nothing is kept or acknowledged, and silence ends the session |
-| A process is restored from a memory snapshot | Still [excluded](../docs/internals/security.md). An honest partner's counts expose a snapshot that is older than a message that it has received. Two snapshots from the same cut do resume, and only the ledgers, unless they were restored too, then refuse the second use |
+| A process is restored from a memory snapshot | It [exits before any write](bugs/memory-snapshot-repeats-secrets.md) if its hypervisor reports that, and is otherwise still excluded. An honest partner's counts expose a snapshot that is older than a message that it has received. Two snapshots from the same cut do resume, and only the ledgers, unless they were restored too, then refuse the second use |
 
 ## Cost
 
 - **Secrets stay longer.** A silent partner's session was wiped after 5 s, and now after 5 minutes. That includes the shares of the scans that were running. They continue after a resumption, since the engine cannot
   cancel a scan on both servers, but their attempts have failed, and no output share is sent or counted. A connection that closes while the partner is heard, as at a crash, still ends the session at once.
-- **An attempt that is not yet accepted may wait** for the resumption or the end, because a refusal promises that nothing is computed. Its client sees a silent partner, and tries another pair.
+- **An attempt that is not yet accepted may wait** for the resumption or the end, because a refusal promises that nothing is computed. It is then refused, or accepted and failed at once, and its scan
+  runs on zeros. Its client sees a silent partner, and tries another pair.
 - **Unacknowledged messages** are outside the memory account, like the socket buffers that they duplicate. Above 1/32 of `memory_limit_mib` they are dropped, which only makes a resumption fail until the partner has them.

@@ -12,5 +12,5 @@ round trip in the kernel.
 
 **Test.** `StripedSenderTest.IdleConnectionFillsAWindowOfAnySize`.
 
-**Still open.** On cores with a load average of about 100, the pair recovered from all 16 cuts within 8.7 s, but 53 accepted attempts failed
-explicitly. The cause was not examined; a cut and TCP's backoff together may exceed `session_timeout_s`.
+**Later.** On cores with a load average of about 100, the pair recovered from all 16 cuts within 8.7 s, but 53 accepted attempts failed
+explicitly. That is [another bug](short-cut-fails-attempts.md).

@@ -36,10 +36,7 @@ Status RetransmissionBuffer::release_messages(std::span<const uint64_t> received
 Status RetransmissionBuffer::prepare_retransmission(std::span<const uint64_t> received_counts) {
   TWINFER_RETURN_IF_ERROR(release_messages(received_counts));
   for (size_t index = 0; index < streams_.size(); ++index) {
-    if (received_counts[index] < streams_[index].get_first_index()) {
-      return make_error(ErrorCode::kUnavailable, "the receiver lacks message {} of stream {}, which was released",
-                        received_counts[index], index);
-    }
+    TWINFER_RETURN_IF_ERROR(check_stream(index, received_counts[index]));
   }
   return {};
 }
@@ -49,10 +46,20 @@ bool RetransmissionBuffer::is_complete() const {
                              [](const Stream& stream) { return stream.received_count == stream.get_first_index(); });
 }
 
-void RetransmissionBuffer::retransmit_messages(size_t stream_index, Connection& connection) const {
+Status RetransmissionBuffer::check_stream(size_t stream_index, uint64_t received_count) const {
+  if (received_count < streams_[stream_index].get_first_index()) {
+    return make_error(ErrorCode::kUnavailable, "the receiver lacks message {} of stream {}, which was released",
+                      received_count, stream_index);
+  }
+  return {};
+}
+
+Status RetransmissionBuffer::retransmit_messages(size_t stream_index, Connection& connection) const {
+  TWINFER_RETURN_IF_ERROR(check_stream(stream_index, streams_[stream_index].received_count));
   for (const Entry& entry : streams_[stream_index].entries) {
     connection.send_serialized(entry.header, entry.payload);
   }
+  return {};
 }
 
 }  // namespace twinfer::transport

@@ -21,8 +21,9 @@ class RetransmissionBuffer {
   Status release_messages(std::span<const uint64_t> received_counts);
   // Releases the received messages. Also fails, with kUnavailable, unless the buffer holds all others.
   Status prepare_retransmission(std::span<const uint64_t> received_counts);
-  // Sends the stream's messages, which stay in the buffer.
-  void retransmit_messages(size_t stream_index, Connection& connection) const;
+  // Sends the stream's messages, which stay in the buffer. Fails, and sends none, if the buffer has overflowed since
+  // prepare_retransmission().
+  Status retransmit_messages(size_t stream_index, Connection& connection) const;
 
   size_t get_byte_count() const { return byte_count_; }
   // Whether the buffer holds every message that the receiver has not counted.
@@ -42,6 +43,8 @@ class RetransmissionBuffer {
 
     uint64_t get_first_index() const { return sent_count - entries.size(); }
   };
+
+  Status check_stream(size_t stream_index, uint64_t received_count) const;
 
   std::vector<Stream> streams_;
   size_t max_bytes_;

@@ -7,6 +7,17 @@ namespace {
 
 using Counts = std::vector<uint64_t>;
 
+struct RecordingConnection final : Connection {
+  const identity::Identity& get_peer() const override { return peer; }
+  void start_receiving(MessageLimits /*limits*/, ConnectionCallbacks /*callbacks*/) override {}
+  void set_receiving_paused(bool /*is_paused*/) override {}
+  void send_serialized(std::string header, Payload /*payload*/) override { headers.push_back(std::move(header)); }
+  size_t get_queued_byte_count() const override { return 0; }
+
+  identity::Identity peer;
+  std::vector<std::string> headers;
+};
+
 class RetransmissionBufferTest : public ::testing::Test {
  protected:
   void add_messages(size_t stream_index, const std::vector<std::string>& headers) {
@@ -51,6 +62,16 @@ TEST_F(RetransmissionBufferTest, OverflowPreventsARetransmissionUntilTheReceiver
   EXPECT_FALSE(buffer_.is_complete());
   EXPECT_TRUE(buffer_.prepare_retransmission(Counts{3, 2}).is_ok());
   EXPECT_TRUE(buffer_.is_complete());
+}
+
+TEST_F(RetransmissionBufferTest, OverflowBeforeAStreamHasItsNewConnectionFailsItsRetransmission) {
+  RecordingConnection connection;
+  add_messages(0, {"a", "b", "c"});
+  EXPECT_TRUE(buffer_.prepare_retransmission(Counts{1, 0}).is_ok());
+  EXPECT_TRUE(buffer_.retransmit_messages(0, connection).is_ok());
+  add_messages(1, {"d", "e", "f"});
+  EXPECT_FALSE(buffer_.retransmit_messages(0, connection).is_ok());
+  EXPECT_THAT(connection.headers, ::testing::ElementsAre("b", "c"));
 }
 
 }  // namespace

@@ -60,7 +60,9 @@ void PeerLink::start_connections(std::unique_ptr<PeerConnection> control_connect
   control_connection_ = std::move(control_connection);
   control_connection_->set_receiver(*this);
   control_receive_time_ = server_.loop.get_time();
-  retransmission_buffer_.retransmit_messages(get_control_index(), control_connection_->get_transport());
+  // No message was added since the buffer was created or prepared.
+  TWINFER_CHECK(
+      retransmission_buffer_.retransmit_messages(get_control_index(), control_connection_->get_transport()).is_ok());
   for (size_t index = 0; index < data_connections_.size(); ++index) {
     data_connections_[index] = {.connection = nullptr, .receive_time = control_receive_time_};
     if (server_.is_leader() && index < kMaxConcurrentDialCount) {
@@ -103,7 +105,11 @@ void PeerLink::handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConne
 void PeerLink::attach_data_connection(size_t index, std::unique_ptr<PeerConnection> connection) {
   connection->set_receiver(*this);
   sender_->attach_connection(index, connection->get_transport());
-  retransmission_buffer_.retransmit_messages(index, connection->get_transport());
+  if (const Status status = retransmission_buffer_.retransmit_messages(index, connection->get_transport());
+      !status.is_ok()) {
+    callbacks_.on_failure(add_context(status.get_error(), "cannot resume the session"));
+    return;
+  }
   for (DataConnection& data : data_connections_) {
     if (data.connection == nullptr) {  // Missing connections time out only when no more arrive.
       data.receive_time = server_.loop.get_time();
@@ -270,12 +276,12 @@ Status PeerLink::handle_resumption(const wire::PeerResumption& request, std::uni
     return make_error(ErrorCode::kUnavailable, "the follower has another session, or a later resumption than {}",
                       request.resumption_number());
   }
+  suspend_connections(make_error(ErrorCode::kUnavailable, "the leader replaces the connections"));
   if (Status status = retransmission_buffer_.prepare_retransmission(view_counts(request.acknowledgement()));
       !status.is_ok()) {
     callbacks_.on_failure(add_context(status.get_error(), "cannot resume the session"));
     return status;
   }
-  suspend_connections(make_error(ErrorCode::kUnavailable, "the leader replaces the connections"));
   send_resumption(*connection, request.resumption_number());
   resume_connections(std::move(connection), request.resumption_number());
   return {};

@@ -66,18 +66,22 @@ TEST_P(ResumptionTest, PoolOutlastsACutOfAMinute) {
   expect_service_in_session(1);
 }
 
-TEST_P(ResumptionTest, LongCutAtAnyTimeFailsAcceptedAttemptsAndKeepsTheSession) {
+TEST_P(ResumptionTest, LongCutAtAnyTimeEndsEachAttemptAndKeepsTheSession) {
   size_t failure_count = 0;
   for (Duration delay = 1ms; delay < 200ms; delay += 7ms) {
     start_filled_pair(delay.count());
     const AttemptHistory& history = hospital_->get_history(submit_scan());
     run_for(delay);
     cut_link(5100ms);
+    const TimePoint end_time = harness_->get_loop().get_time();
     for (const AttemptHistory::Answer& answer : history.answers) {
       EXPECT_TRUE(!answer.is_accepted || answer.final_update_count == 1);
       failure_count += answer.final_update.has_failed() ? 1 : 0;
     }
     ASSERT_TRUE(hospital_->wait_for_answers(2s));
+    for (const AttemptHistory::Answer& answer : history.answers) {
+      EXPECT_FALSE(answer.final_update.has_output() && answer.time >= end_time) << to_seconds(delay);
+    }
     expect_service_in_session(1);
     EXPECT_EQ(harness_->get_server(Party::kLeader).report_load().running_scan_count(), 0);
   }

@@ -119,7 +119,7 @@ void Session::handle_timeout(const Error& reason) {
   }
   has_timed_out_ = true;
   link_.handle_timeout(reason);
-  batch_runner_.fail_accepted_attempts(reason);
+  batch_runner_.fail_attempts(server_.loop.get_time(), reason);
 }
 
 // An alert counts the sessions, and must also see a link that times out repeatedly.
