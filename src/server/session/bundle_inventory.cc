@@ -4,6 +4,7 @@
 #include <set>
 
 #include "server/latency_target.h"
+#include "server/poll_interval.h"
 #include "server/wire_format.h"
 #include "supply/two_party_source/two_party_source.h"
 
@@ -70,6 +71,7 @@ BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& me
 }
 
 void BundleInventory::record_demand(ModelVersionId version_id, const admission::AttemptClass& attempt, bool is_unmet) {
+  next_refill_time_ = {};
   if (const auto version = versions_.find(version_id); version != versions_.end()) {
     const TimePoint now = session_.server.loop.get_time();
     version->second.demand.record_attempt(attempt, now);
@@ -84,6 +86,7 @@ void BundleInventory::record_demand(ModelVersionId version_id, const admission::
 }
 
 void BundleInventory::record_waiting_requests(const admission::Demands& demands) {
+  next_refill_time_ = demands.empty() ? next_refill_time_ : TimePoint();
   const TimePoint now = session_.server.loop.get_time();
   for (const auto& [version_id, demand] : demands) {
     if (const auto entry = versions_.find(version_id); entry != versions_.end()) {
@@ -104,6 +107,7 @@ void BundleInventory::record_consumption(ModelVersionId version_id) {
 }
 
 bool BundleInventory::prepare_activation(ModelVersionId version_id) {
+  next_refill_time_ = {};
   update_demand();
   const auto entry = versions_.find(version_id);
   if (entry == versions_.end() || entry->second.demand.is_active()) {
@@ -168,6 +172,10 @@ void BundleInventory::drop_revoked_bundles() {
 }
 
 Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
+  const TimePoint now = session_.server.loop.get_time();
+  if (now < next_refill_time_) {
+    return {};
+  }
   const BackgroundWiper::Scope wiper_scope(session_.server.wiper);
   update_demand();
   loader_.update_loaded_versions([this](ModelVersionId version_id) { return get_available_bytes(version_id); });
@@ -176,7 +184,17 @@ Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& runn
   TWINFER_RETURN_IF_ERROR(order_bundles());
   is_any_pool_busy_ = std::ranges::any_of(
       versions_, [](const auto& entry) { return entry.second.pool != nullptr && entry.second.pool->is_busy(); });
-  return order_triples();
+  TWINFER_RETURN_IF_ERROR(order_triples());
+  next_refill_time_ = now + (is_settled() ? get_idle_poll_interval(versions_.size()) : Duration::zero());
+  return {};
+}
+
+bool BundleInventory::is_settled() const {
+  return !is_any_pool_busy_ && std::ranges::all_of(versions_, [](const auto& entry) {
+    const SessionVersion& version = entry.second;
+    return !version.is_loading && !version.demand.is_unmet() && !version.demand.is_activating() &&
+           (version.pool == nullptr || version.pool->is_idle());
+  });
 }
 
 void BundleInventory::update_demand() {

@@ -50,6 +50,8 @@ class BundleInventory {
   Error explain_shortage(ModelVersionId version_id) const;
 
  private:
+  // Whether no version has a scan, an order, a load, an activation or a waiting client.
+  bool is_settled() const;
   void update_demand();
   void update_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
   // Of the versions that have, or that lack, a faster one. Returns the memory of their slots.
@@ -84,6 +86,7 @@ class BundleInventory {
   // As of the last refill_pool(), so that no version's query visits all others.
   std::optional<Duration> min_served_target_;
   bool is_any_pool_busy_ = false;
+  TimePoint next_refill_time_;  // Any demand resets it.
 };
 
 }  // namespace twinfer::server
