@@ -44,6 +44,7 @@ SLOW_SCRIPTS = sorted(
 )
 FIXED_SLOW_SCRIPTS = {
     "client_misses_surviving_pairs",
+    "dealer_plan_cache_thrashes",
     "download_counts_as_silence",
     "gateway_exceeds_memory_limit",
     "infer_abandons_batch_on_ready_pair",
@@ -52,9 +53,12 @@ FIXED_SLOW_SCRIPTS = {
     "largest_shares_cross_slow_link",
     "load_abandons_slow_scan",
     "parallel_publications_fail",
+    "planning_delays_restart",
+    "publication_stops_dealers",
     "publication_to_many_pairs_makes_no_progress",
     "slow_client_never_gets_masks",
     "slow_uploads_exclude_other_hospitals",
+    "unloading_blocks_event_loop",
 }
 OPEN = pytest.mark.xfail(strict=True, raises=BrokenPromiseError)
 

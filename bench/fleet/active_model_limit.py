@@ -12,7 +12,8 @@ import sys
 import time
 from pathlib import Path
 
-from compiler_fixtures import GraphBuilder
+import numpy as np
+import onnx
 from harness.cluster import Cluster, get_server_names
 from harness.polling import wait_until
 from harness.processes import read_cpu_time_s
@@ -22,12 +23,26 @@ from many_models import copy_model, describe_latencies, get_model_name, run_trac
 MAX_IDLE_CORES = 0.1
 MAX_RECOVERY_S = 30
 IDLE_DURATION_S = 10
+CLASSIFIER = """
+<ir_version: 8, opset_import: ["" : 17]>
+classifier (float[1, 1, 32, 32] image) => (float[1, 3] logits) {
+    sums = Conv <strides = [8, 8]> (image, kernels)
+    features = Relu (sums)
+    means = GlobalAveragePool (features)
+    vector = Flatten (means)
+    logits = Gemm (vector, weights)
+}
+"""
 
 
 def compile_classifier(options: argparse.Namespace) -> Path:
-    builder = GraphBuilder(input_shape=[1, 1, 32, 32])
-    features = builder.add_node("Relu", builder.add_convolution("image", 8, 1, 8, 8, strides=[8, 8]))
-    source = builder.save_model(options.work_directory / "classifier.onnx", builder.add_classifier(features))
+    graph = onnx.parser.parse_model(CLASSIFIER)
+    generator = np.random.default_rng(1)
+    for name, shape in {"kernels": (8, 1, 8, 8), "weights": (8, 3)}.items():
+        values = generator.uniform(-0.2, 0.3, shape).astype(np.float32)
+        graph.graph.initializer.append(onnx.numpy_helper.from_array(values, name))
+    source = options.work_directory / "classifier.onnx"
+    onnx.save(graph, source)
     flags = ["--name", get_model_name(0), "--calibration", options.scans, "--input-range", "0,1"]
     flags += ["--output-activation", "softmax"]
     model = options.work_directory / "classifier.twm"

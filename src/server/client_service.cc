@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "model_store/service.h"
+#include "server/poll_interval.h"
 #include "server/wire_format.h"
 #include "wire/load_codec.h"
 
@@ -528,7 +529,10 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
 }
 
 void ClientService::broadcast_load() {
-  server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
+  const TimePoint poll_time = server_.loop.get_time();
+  const Duration poll_interval = std::clamp<Duration>(get_idle_poll_interval(sent_report_.versions_size()),
+                                                      kReportPollInterval, admission::kReportInterval);
+  server_.loop.post_after(poll_interval, lifetime_.bind_callback([this] { broadcast_load(); }));
   close_slow_readers();
   close_slow_transfers();
   answer_usage_flushes();
@@ -562,7 +566,7 @@ void ClientService::broadcast_load() {
     }
   }
   sent_report_ = report;
-  report_time_ = server_.loop.get_time();
+  report_time_ = poll_time;
 }
 
 }  // namespace twinfer::server
