@@ -2,6 +2,7 @@
 
 #include "model/digest.h"
 #include "pipeline/testing/frame_edit.h"
+#include "server/session/ping_relay.h"
 
 namespace twinfer::simulation {
 namespace {
@@ -37,7 +38,8 @@ void RandomizedExecutor::set_stalled(bool is_stalled) {
 void RandomizedExecutor::start_tasks() {
   while (!is_stalled_ && running_count_ < thread_count_ && !tasks_.empty()) {
     ++running_count_;
-    loop_.post_after(generator_.draw_duration(max_task_duration_),
+    const bool is_empty = tasks_.begin()->first == server::PingRelay::kTaskPriority;
+    loop_.post_after(is_empty ? Duration::zero() : generator_.draw_duration(max_task_duration_),
                      [this, task = std::move(tasks_.extract(tasks_.begin()).mapped())]() mutable {
                        task();
                        --running_count_;

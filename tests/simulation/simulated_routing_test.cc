@@ -38,6 +38,44 @@ TEST_P(SimulatedRoutingTest, SlowPairIsAvoidedUntilItRecovers) {
   EXPECT_GE(count_results(0, 150s, 185s), 8);
 }
 
+TEST_P(SimulatedRoutingTest, IdlePairThatBecomesSlowGetsNoScanAndReturnsWithinSeconds) {
+  scenario_.pair_count = 4;
+  start_simulation();
+  set_peer_delay(0, 38ms);
+  schedule_load(2, 1s, 60s);
+  run_until_time(30s);
+  set_peer_delay(0, scenario_.peer_link.delay);
+  run_until_time(65s);
+  EXPECT_EQ(count_results(0, 0s, 30s), 0);
+  EXPECT_GT(count_results(0, 35s, 65s), 0);
+  EXPECT_LE(get_quantile(summarize_requests(0s, 60s).succeeded_s, 1), 3);
+}
+
+TEST_P(SimulatedRoutingTest, ScanGetsATimelySecondAttemptWhenItsPairBecomesSlow) {
+  scenario_.pair_count = 2;
+  start_simulation();
+  schedule_load(1, 0s, 20s);
+  run_until_time(30s);
+  submit_scan(0);
+  run_until_time(30s + 400ms);
+  const auto& servers = simulation_->get_cluster().get_servers();
+  set_peer_delay(servers[0].process->server->report_load().running_scan_count() > 0 ? 0 : 1, 38ms);
+  run_until_time(40s);
+  EXPECT_THAT(summarize_requests(30s, 31s, {}, 2).succeeded_s, ::testing::ElementsAre(::testing::Le(3)));
+}
+
+TEST_P(SimulatedRoutingTest, PairWithStalledWorkersHasAPenalty) {
+  start_simulation();
+  for (const size_t server_index : {0, 1}) {
+    const server::Server& leader = *simulation_->get_cluster().get_servers()[0].process->server;
+    EXPECT_LT(leader.report_load().penalty_us(), 100'000);
+    simulation_->start_fault({.kind = FaultKind::kWorkerStall, .duration = 1s, .server_index = server_index});
+    simulation_->run_for(300ms);
+    EXPECT_GT(leader.report_load().penalty_us(), 1'000'000);
+    simulation_->run_for(6s);
+  }
+}
+
 TEST_P(SimulatedRoutingTest, PausedPairIsNotMistakenForASlowOne) {
   scenario_.pair_count = 2;
   start_simulation();

@@ -257,7 +257,10 @@ TEST_F(SimulationTest, PauseDoesNotLowerTheEstimatedRate) {
   simulation_->start_fault({.kind = FaultKind::kServerPause, .duration = 4s, .server_index = 1});
   simulation_->run_for(5500ms);
   EXPECT_LE(get_load(0).versions(0).scan_time_us(), scan_time_us);
-  EXPECT_EQ(get_load(0).penalty_us(), 0);
+  // Only the pings' delay remains, which ends without a further scan.
+  const wire::VersionLoad load = get_load(0).versions(0);
+  EXPECT_LE(load.penalty_us(), (load.delay_ratio_per_mille() + 1) / 1000.0 * load.idle_latency_us());
+  EXPECT_LT(load.delay_ratio_per_mille(), 150);
   const TimePoint start_time = get_time();
   offer_load(8, 4s);
   simulation_->run_for(4s);

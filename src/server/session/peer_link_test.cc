@@ -64,6 +64,15 @@ TEST_F(PeerLinkTest, FramesCountAgainstThePartnersSilence) {
   start_pair({.configure_server = [](config::ServerConfig& config) {
     config.partner_silence_timeout = config.location.party == Party::kLeader ? 50ms : 2s;
   }});
+  // Pings would end each silence too, so the next one becomes a heartbeat and is never returned.
+  harness_->get_internet().set_message_observer(
+      [](const auto& sender, const auto& receiver, transport::Message& message) {
+        if (wire::PeerMessage parsed;
+            sender.role == receiver.role && parsed.ParseFromString(message.header) && parsed.has_ping()) {
+          parsed.mutable_heartbeat();
+          message.header = parsed.SerializeAsString();
+        }
+      });
   auto& loop = harness_->get_loop();
   const auto is_unready = [this] { return !harness_->is_ready(); };
   ASSERT_TRUE(loop.run_until(is_unready, 1s));

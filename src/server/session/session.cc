@@ -131,6 +131,9 @@ void Session::handle_resumed_link() {
 }
 
 Status Session::handle_control_message(const wire::PeerMessage& message) {
+  if (message.has_ping()) {
+    return ping_relay_.handle_ping();
+  }
   request_update();
   if (message.has_heartbeat()) {
     partner_heartbeat_ = message.heartbeat();
@@ -274,6 +277,9 @@ void Session::run_periodic_update() {
     end_session(status.get_error());
   } else if (const Status silence = link_.check_silence(); !silence.is_ok()) {
     handle_timeout(silence.get_error());
+  }
+  if (server_.is_leader() && check_readiness().is_ok()) {
+    ping_relay_.start_pings();
   }
   count_generation();
   update_session();

@@ -7,6 +7,7 @@
 #include "server/session/ledger_catch_up.h"
 #include "server/session/lifecycle_catch_up.h"
 #include "server/session/partner_usage_copier.h"
+#include "server/session/ping_relay.h"
 #include "server/session/seed_recorder.h"
 #include "server/session/session_role.h"
 
@@ -82,6 +83,7 @@ class Session {
   RecordLog record_log_;
   BatchRunner batch_runner_;
   std::unique_ptr<SessionRole> role_;
+  PingRelay ping_relay_{server_, link_, [this] { role_->record_ping(); }};
 
   std::optional<wire::PeerHeartbeat> partner_heartbeat_;
   std::string sent_heartbeat_;
