@@ -73,7 +73,7 @@ groups:
         expr: avg_over_time(twinfer_penalty_seconds[5m]) > 0.3
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Scans at {{ $labels.instance }} take longer than its idle latency and backlog explain"}
+        annotations: {summary: "The pair of {{ $labels.instance }} is slower than its idle latency and backlog explain"}
       - alert: TwinferLatencyHigh
         expr: instance:twinfer_attempt_seconds:p99_5m > 3
         for: 5m

@@ -141,7 +141,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: "Scans at a take longer than its idle latency and backlog explain"}
+            exp_annotations: {summary: "The pair of a is slower than its idle latency and backlog explain"}
 
   - name: a draining node is not an outage
     interval: 10s

@@ -44,7 +44,7 @@ Metrics::Metrics(prometheus::Registry& registry)
       queued_scan_count(add_gauge(registry, "queued_scan_count", "Shares that wait for the other server")),
       running_scan_count(add_gauge(registry, "running_scan_count", "Admitted scans that have not finished")),
       backlog_seconds(add_gauge(registry, "backlog_seconds", "The time that the running scans would delay a new one")),
-      penalty_seconds(add_gauge(registry, "penalty_seconds", "By how much recent scans lagged behind the prediction")),
+      penalty_seconds(add_gauge(registry, "penalty_seconds", "By how much the pair is slower than its idle latency")),
       reserved_memory_bytes(add_gauge(registry, "reserved_memory_bytes", "The leader's reservations of its memory")),
       buffered_message_bytes(add_gauge(registry, "buffered_message_bytes", "Protocol messages held in memory")),
       dealer_count(add_gauge(registry, "dealer_count", "Dealers in the cluster file; 0 if the pair generates bundles")),
