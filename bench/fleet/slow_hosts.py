@@ -60,7 +60,7 @@ def compile_narrow_resnet(program: Program, scans: Path, directory: Path) -> Pat
 
     def add_node(operator: str, *inputs: str, **attributes: Any) -> str:
         nodes.append(helper.make_node(operator, inputs, [f"node{len(nodes)}"], **attributes))
-        return nodes[-1].output[0]
+        return str(nodes[-1].output[0])
 
     def add_convolution(
         source: str, input_count: int, output_count: int, size: int, stride: int = 1, gain: float = 1
