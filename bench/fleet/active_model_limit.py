@@ -45,7 +45,7 @@ def compile_classifier(options: argparse.Namespace) -> Path:
     onnx.save(graph, source)
     flags = ["--name", get_model_name(0), "--calibration", options.scans, "--input-range", "0,1"]
     flags += ["--output-activation", "softmax"]
-    model = options.work_directory / "classifier.twm"
+    model: Path = options.work_directory / "classifier.twm"
     Program(options.binary).run_process("model", "compile", source, *flags, "--output", model)
     return model
 
