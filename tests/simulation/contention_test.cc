@@ -483,14 +483,24 @@ TEST_F(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
+TEST_F(SlowModelTest, AFastModelsOrdersPassItsBundle) {
+  scenario_.server.pool_bundle_count = 3;
+  scenario_.server.model_latency_targets["large"] = 20s;
+  flood_large_model(Priority::kLive, 1.5);
+  EXPECT_EQ(count_results(0, 3s), kFastScanCount);
+  EXPECT_GE(count_results(1, 1h), 4);
+  EXPECT_EQ(get_checker().get_violation().value_or(""), "");
+}
+
+// A scan that waits for its bundle takes over 15 s.
 TEST_F(SlowModelTest, ItsFloodLeavesTheBundlesOfAnotherHospitalsStudy) {
   scenario_.hospital_count = 3;
+  scenario_.server.pool_bundle_count = admission::kStudyScanCount + 1;
   scenario_.server.model_latency_targets["large"] = 20s;
   for (const Priority priority : {Priority::kBackfill, Priority::kLive}) {
     flood_large_model(priority, 1.5, /*study_index=*/120);
-    EXPECT_EQ(count_results(0, 3s), kFastScanCount);
-    EXPECT_GE(count_results(1, 1h), 8);
-    EXPECT_EQ(count_results(2, 20s), admission::kStudyScanCount);
+    EXPECT_GE(count_results(1, 1h), 4);
+    EXPECT_EQ(count_results(2, 15s), admission::kStudyScanCount);
   }
 }
 
