@@ -127,6 +127,7 @@ mechanism's formulas and rules.
 - [The capacity model of `twinfer plan`](capacity-model.md)
 - [Placement of models on pairs](model-placement.md)
 - [Slow models beside fast ones](slow-models.md)
+- [A slow model's flood beside a fast one](preemptible-supply.md)
 - [Failures at the peak](failures-at-the-peak.md)
 - [A session that outlasts its connections](session-resumption.md)
 

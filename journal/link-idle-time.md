@@ -74,6 +74,8 @@ with them ([the others](capacity-figures.md)). **So they probably cost a large, 
 wait for the iteration's end. The remedy to try is to return from the yield at once while a worker is free. On the small pair that variant was equal (2.46 against 2.42 scans/s over lossy packets, one run each), so we
 dropped it. We had not timed it on a large pair.
 
+`0722cd32` has that remedy. The test is one atomic load, so a yield beside a free worker also takes no lock and does not read the clock.
+
 ## The mechanism
 
 `yield_to_urgent_tasks()` follows each group of trees and each step of a lattice task. At most every 0.2 ms it polls the sockets and timers, and

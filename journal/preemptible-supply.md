@@ -31,10 +31,8 @@ lasts less than one slow bundle takes. Another hospital's slow study, beside the
 
 **The cost** is the flood's rate, which halves with a pool of 3, since its scans start only while both pools are full.
 
-**The last row is missed.** A slower model with live requests keeps an eighth of the generation and one scan per latency target, so that no overload starves it. With that target at 9 s, the
-simulated fast model is left less than the 81% that it needs. A pool of 3 also keeps only 2 bundles, so a study's third scan can wait for one: 1 of 8 such studies took over 20 s.
-
-REAL
+**The last row is missed.** A live flood keeps its hospital's tokens, one late scan per latency target and an eighth of the generation, so that no overload starves a slow model. That leaves the
+fast model less than the 81% that it needs. A pool of 3 also keeps only 2 bundles, so a study's third scan can wait for one: 1 of 8 such studies took over 20 s.
 
 ## The design
 
@@ -46,6 +44,7 @@ An order of a slower model, or of a backfill beside live scans, is *preemptible*
 - It counts against no limit of the other orders. It has its memory from its start, so a slower model still has only one open order beside a faster one's live scans.
 
 All other orders are as before, frame by frame. A partner with a peer protocol below 4 gets no preemptible order, so the evaluation version stays, and a pair upgrades one server at a time.
+With 3829d192 as the leader, as the follower and as neither, 8 of 8 scans of a fast and a slower model were exact.
 
 | Not chosen | Why |
 |---|---|

@@ -19,7 +19,7 @@ The target already followed the measured idle latency. Reading the policy showed
 | Strict priority for the faster model | Its overload would starve the slower one for good. The slower one keeps a tenth of the supply's time, and its scans stop yielding after three times their target's excess |
 | Classes by the measured latency | It depends on the load, and is missing for the first scan. The plan's flights and bytes are known at the publication |
 | Separate pairs for slow models | It needs four pairs for two models. [Placement](model-placement.md) still separates them when memory does |
-| Preempting a large bundle's pad job | The OT stream is sequential. It is the only complete fix, and was not built |
+| Preempting a large bundle's pad job | The OT stream is sequential. We took it for the only complete fix. It was [built later](preemptible-supply.md), and is not |
 
 ## Numbers
 
@@ -34,7 +34,7 @@ The first row is this code with the slow model's target set to 3 s, which turns 
 | Also yield below three quarters, and run only one scan meanwhile | 240; 19 | 209; 13 | 185; 11 |
 | The fast model alone | 240 | 240 | 240 |
 
-So the fast model is protected up to about 55% of its capacity. Above that, one large bundle outlasts its pool, which stays a
-[known issue](../docs/known_issues.md). With dealers, all 240 were timely at 4 scans/s with and without the rules.
+So the fast model is protected up to about 55% of its capacity. Above that, one large bundle outlasts its pool, or so we
+[thought](preemptible-supply.md). With dealers, all 240 were timely at 4 scans/s with and without the rules.
 The first test ran at 4 scans/s without dealers and showed a gain of only 30 scans: that rate was above the fast model's own capacity.
 DenseNet-121 itself has not been measured with these rules.

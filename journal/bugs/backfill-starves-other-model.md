@@ -21,4 +21,4 @@ pool was full. It now has one open order while another version has live scans. I
 
 One bundle cannot be aborted, so live scans are still late if it outlasts their pool. Interleaving two bundles' OTs would be a feature.
 The expected failure `LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool` shows that. It replaces the tester's script, whose verdict
-depended on the machine's load: it held on 2 and on 3 cores before this change.
+depended on the machine's load: it held on 2 and on 3 cores before this change. That has [since been fixed](slow-models-flood-starves-others.md).
