@@ -216,6 +216,7 @@ mechanism's formulas and rules.
 - [Privacy review of the carry networks and the OT kernels](carry-privacy-review.md)
 - [Review of the tests that changed for timing and speed](timing-test-review.md)
 - [Review of the tests and the privacy of release 0.3.0](release-test-review.md)
+- [Review of single use with resumed sessions and pads in parts](tail-single-use-review.md)
 
 ## Measurements of earlier releases
 
