@@ -45,9 +45,9 @@ inline constexpr std::array kDelayAveragingTimes{2 * kReportInterval, kDefaultLa
 // On a healthy pair, the delay ratio stays below this multiple of the best pair's, which counts as at least the
 // minimum.
 inline constexpr double kDelayVariationFactor = 4;
-inline constexpr double kMinDelayRatio = 0.05;
+inline constexpr double kMinDelayRatio = 0.03;
 // A running scan must tolerate this multiple of the rest, or it gets a hedge (journal/slow-hosts.md).
-inline constexpr double kDelayRiskFactor = 6;
+inline constexpr double kDelayRiskFactor = 10;
 // The time constant of a penalty that the pings do not explain. Values from 2 to 60 s gave equal tails.
 inline constexpr Duration kPenaltyDecayTime = std::chrono::seconds(10);
 

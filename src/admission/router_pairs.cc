@@ -49,11 +49,11 @@ Duration estimate_latency(const PairLoad& load, Duration idle_time, double added
          from_seconds(fraction * (to_seconds(load.penalty) + added_ratio * to_seconds(load.idle_latency)));
 }
 
-// A hedge must be timely also at the top of the pair's usual variation. A pool that is refilled at full speed has no
+// A hedge must be timely also at the top of a noisy pair's variation. A pool that is refilled at full speed has no
 // bundle for it.
 bool can_hedge(const PairLoad& load, Duration max_latency) {
-  return estimate_latency(load, load.idle_latency + load.backlog, (kDelayVariationFactor - 1) * load.delay_ratio) <=
-             max_latency &&
+  const double variation = (kDelayVariationFactor - 1) * std::max(load.delay_ratio - kMinDelayRatio, 0.0);
+  return estimate_latency(load, load.idle_latency + load.backlog, variation) <= max_latency &&
          load.pool_deficit <= kRefillFraction;
 }
 
@@ -198,7 +198,8 @@ std::optional<Duration> Router::find_hedge_latency(RequestKey key) {
   if (remaining_time <= target - age) {
     return std::nullopt;
   }
-  return std::min(target - age, remaining_time - kLagLimit);
+  // The estimates are pessimistic, and a hedge that is slightly late still shortens the tail.
+  return std::min(target - age + 2 * kReportInterval, remaining_time - kLagLimit);
 }
 
 // Only a request whose attempts have all stalled may use a token or the reserve. Any other one will still finish, so
