@@ -64,6 +64,9 @@ Decision decide_admission(const PairLoad& load, const AttemptClass& attempt) {
     full_load.add_scans(count_spare_scans(load));
     return decide_spare_admission(full_load);
   }
+  if (attempt.can_yield && load.must_yield) {
+    return Decision::kBacklog;
+  }
   const bool is_timely = !attempt.is_bulk && attempt.age <= load.get_slack();
   if (is_timely && load.slot_count > 0 && load.token_count > 0) {
     return Decision::kAdmitLive;

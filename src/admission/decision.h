@@ -38,8 +38,8 @@ struct PairLoad {
   Resource scarcest_resource = Resource::kBundles;
   uint32_t token_count = 0;
   uint32_t offer_count = kUnlimitedOfferCount;  // The scans for which this client may use the spare capacity.
-  bool has_expiring_demand = false;             // Of any client.
-  bool has_widespread_expiry = false;           // Of kWidespreadExpiryHospitalCount hospitals.
+  bool must_yield = false;                      // See YieldDecision.
+  bool is_overloaded = false;                   // Likewise.
 
   Duration get_spare_backlog() const { return from_seconds(kSpareFraction * to_seconds(target - idle_latency)); }
   // What a new scan could lose and still meet the target. One report interval is left for the shares' way to the pair
@@ -55,8 +55,9 @@ struct PairLoad {
 
 struct AttemptClass {
   bool is_bulk = false;
-  Duration age{};         // The part of the target that a live scan has already used.
-  bool is_probe = false;  // Asks only for the cause of a wait, and is always refused.
+  Duration age{};          // The part of the target that a live scan has already used.
+  bool is_probe = false;   // Asks only for the cause of a wait, and is always refused.
+  bool can_yield = false;  // It would pass requests with an earlier deadline. Only its client knows that.
 };
 
 enum class Decision {

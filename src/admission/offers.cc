@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <set>
 
 namespace twinfer::admission {
 namespace {
@@ -31,10 +30,13 @@ void OfferAllocator::set_demands(ClientKey key, const std::string& hospital_name
   clients_[key] = {hospital_name, std::move(demands), now};
 }
 
-void OfferAllocator::record_admission(ModelVersionId version_id, TimePoint now) {
+void OfferAllocator::record_admission(ModelVersionId version_id, const std::string& hospital_name, TimePoint now) {
   blocked_versions_.erase(version_id);
   std::erase_if(admission_times_, [now](const auto& entry) { return now - entry.second > kMinBacklogAge; });
   admission_times_[version_id] = now;
+  if (const auto monitor = monitors_.find(version_id); monitor != monitors_.end()) {
+    monitor->second.record_admission(hospital_name, now);
+  }
 }
 
 bool OfferAllocator::is_pool_reserved(ModelVersionId version_id, const PairLoad& load, TimePoint now) const {
@@ -44,59 +46,58 @@ bool OfferAllocator::is_pool_reserved(ModelVersionId version_id, const PairLoad&
 }
 
 // A fast model's flood keeps the backlog above the spare capacity of a slow model, until its offers pause.
-bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target,
-                                TimePoint now) const {
+bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target, TimePoint now,
+                                TimePoint min_offer_time) const {
   const auto own = blocked_versions_.find(version_id);
   const std::pair rank(has_only_backfill, own == blocked_versions_.end() ? now : own->second.start_time);
   return std::ranges::any_of(blocked_versions_, [&](const auto& entry) {
     const BlockedVersion& other = entry.second;
     // A slower model mostly waits behind its own scans.
     const Duration delay = other.target >= kSlowerTargetRatio * target ? other.target : kProbeInterval;
-    return now - other.update_time <= kLagLimit && std::pair(other.has_only_backfill, other.start_time + delay) < rank;
+    return now - other.update_time <= kLagLimit && other.offer_time >= min_offer_time &&
+           std::pair(other.has_only_backfill, other.start_time + delay) < rank;
   });
 }
 
-bool OfferAllocator::update_widespread_expiry(ModelVersionId version_id, TimePoint now) {
-  std::erase_if(widespread_expiries_,
-                [now](const auto& entry) { return now - entry.second.update_time > kBlockedVersionTimeout; });
-  std::set<std::string_view> expiring_hospital_names;
-  Duration min_age = Duration::max();
+YieldDecision OfferAllocator::update_yielding(ModelVersionId version_id, const PairLoad& load, bool has_only_backfill,
+                                              TimePoint now) {
+  LateRequestsByHospital late_requests;
   for (const auto& [key, client] : clients_) {
-    const auto demand = client.demands.find(version_id);
-    if (demand == client.demands.end() || demand->second.priority == Priority::kBackfill) {
-      continue;
-    }
-    if (demand->second.is_expiring) {
-      expiring_hospital_names.insert(client.hospital_name);
-      min_age = std::min(min_age, demand->second.age);
-    }
-    if (demand->second.age > kMinBacklogAge && widespread_expiries_.contains(version_id)) {
-      widespread_expiries_.at(version_id).update_time = now;
+    if (const auto demand = client.demands.find(version_id); demand != client.demands.end()) {
+      late_requests[client.hospital_name].push_back(&demand->second.late_requests);
     }
   }
-  if (expiring_hospital_names.size() < kWidespreadExpiryHospitalCount) {
-    return false;
+  DeadlineMonitor& monitor = monitors_.try_emplace(version_id, now).first->second;
+  YieldDecision decision = monitor.decide_yielding(late_requests, load, now);
+  // A hospital that has its share must not take the capacity of a blocked version's offer on a token.
+  if (must_yield(version_id, has_only_backfill, load.target, now, now - kLagLimit)) {
+    for (const auto& [name, clients] : late_requests) {
+      if (monitor.has_share(name)) {
+        decision.yielding_hospitals.insert(name);
+      }
+    }
   }
-  const Duration max_deadline = from_seconds(to_seconds(min_age) / kOverloadExpiringAgeFraction);
-  const WidespreadExpiry expiry{.end_time = now + kMaxYieldDeadlineCount * max_deadline, .update_time = now};
-  return now < widespread_expiries_.try_emplace(version_id, expiry).first->second.end_time;
+  return decision;
 }
 
 Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now) {
   std::erase_if(clients_, [now](const auto& entry) { return now - entry.second.update_time > kLagLimit; });
   std::erase_if(blocked_versions_,
                 [now](const auto& entry) { return now - entry.second.update_time > kBlockedVersionTimeout; });
+  std::erase_if(monitors_, [now](const auto& entry) { return now - entry.second.get_update_time() > kLagLimit; });
   Offers offers;
   bool has_only_backfill = true;
   for (const auto& [key, client] : clients_) {
-    if (client.demands.contains(version_id)) {
+    if (const auto demand = client.demands.find(version_id); demand != client.demands.end()) {
       offers.scan_counts[key] = 0;
-      offers.has_expiring_demand |= client.demands.at(version_id).is_expiring;
-      has_only_backfill &= client.demands.at(version_id).priority == Priority::kBackfill;
+      has_only_backfill &= demand->second.priority == Priority::kBackfill;
     }
   }
-  offers.has_widespread_expiry = update_widespread_expiry(version_id, now);
-  const bool is_reserved = !offers.has_expiring_demand && is_pool_reserved(version_id, load, now);
+  if (!offers.scan_counts.empty()) {
+    offers.yield_decision = update_yielding(version_id, load, has_only_backfill, now);
+  }
+  const YieldDecision& yield_decision = offers.yield_decision;
+  const bool is_reserved = !yield_decision.must_all_yield && is_pool_reserved(version_id, load, now);
   std::vector<ClientKey> eligible_keys;
   for (const auto& [key, scan_count] : offers.scan_counts) {
     if (!is_reserved || !clients_.at(key).demands.at(version_id).can_wait()) {
@@ -118,6 +119,7 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
   if (!is_admitted(decision) || must_yield(version_id, has_only_backfill, load.target, now)) {
     return offers;
   }
+  version.offer_time = now;
   if (++version.offered_report_count == kMaxOfferedReportCount) {
     blocked_versions_.erase(version_id);
   }
@@ -125,10 +127,14 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
   // Hospitals of equal urgency alternate, and all recent requests are equally urgent.
   const auto get_rank = [&](ClientKey key) {
     const WaitingClient& client = clients_.at(key);
-    const auto [priority, age, is_expiring, is_due] = client.demands.at(version_id);
-    const std::tuple urgency(priority, !is_expiring, age > Duration::zero(), -age);
-    return std::tuple(priority == Priority::kBackfill, offers.scan_counts.at(key),
-                      offer_number_ % kRoundRobinOfferInterval == 0 ? std::nullopt : std::optional(urgency),
+    const Demand& demand = client.demands.at(version_id);
+    const bool passes_backlog = demand.age == Duration::zero() && !yield_decision.must_yield(client.hospital_name);
+    const std::tuple urgency(demand.priority, yield_decision.flooding_hospitals.contains(client.hospital_name),
+                             passes_backlog ? Duration::min() : demand.get_first_deadline(), -demand.age);
+    return std::tuple(demand.priority == Priority::kBackfill, offers.scan_counts.at(key),
+                      offer_number_ % kRoundRobinOfferInterval == 0 && !yield_decision.must_all_yield
+                          ? std::nullopt
+                          : std::optional(urgency),
                       last_offer_numbers_[client.hospital_name]);
   };
   for (uint32_t count = count_spare_scans(load); count > 0; --count) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "admission/deadline_density.h"
 #include "admission/decision.h"
 #include "base/ids.h"
 
@@ -19,12 +20,16 @@ struct Demand {
   Priority priority = Priority::kLive;
   // Zero for a recent request, which goes before the backlog of an outage or an overload.
   Duration age{};
-  bool is_expiring = false;
-  bool is_due = false;  // Its deadline is within kMinBacklogAge.
+  LateRequests late_requests;  // All urgent and live ones of the version.
 
+  // The time until the first deadline of `late_requests`, if it has one.
+  Duration get_first_deadline() const {
+    return late_requests.deadlines.empty() ? Duration::max() : late_requests.deadlines.front();
+  }
   // Whether it waits until the pool has its reserve for new scans.
   bool can_wait() const {
-    return priority == Priority::kBackfill || (priority == Priority::kLive && age > Duration::zero() && !is_due);
+    return priority == Priority::kBackfill ||
+           (priority == Priority::kLive && age > Duration::zero() && get_first_deadline() >= kMinBacklogAge);
   }
 };
 using Demands = std::map<ModelVersionId, Demand>;
@@ -32,8 +37,7 @@ using Demands = std::map<ModelVersionId, Demand>;
 // The offers of one report for one version.
 struct Offers {
   std::map<ClientKey, uint32_t> scan_counts;  // Has every client that waits.
-  bool has_expiring_demand = false;
-  bool has_widespread_expiry = false;
+  YieldDecision yield_decision;
 
   // Any client may use the spare capacity for which none waits.
   uint32_t get_count(ClientKey key) const;
@@ -44,7 +48,7 @@ class OfferAllocator {
   // Replaces the client's demands. They expire after kLagLimit.
   void set_demands(ClientKey key, const std::string& hospital_name, Demands demands, TimePoint now);
   // The leader has started a scan of the version.
-  void record_admission(ModelVersionId version_id, TimePoint now);
+  void record_admission(ModelVersionId version_id, const std::string& hospital_name, TimePoint now);
   // Call it once per report and version.
   Offers allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now);
 
@@ -62,25 +66,21 @@ class OfferAllocator {
     TimePoint update_time;  // Of its last demand.
     bool has_only_backfill = false;
     size_t offered_report_count = 0;
+    TimePoint offer_time = TimePoint::min();
     Duration target{};
   };
 
-  // It starts again only after the version's backlog is gone, so that a lasting overload keeps most scans timely.
-  struct WidespreadExpiry {
-    TimePoint end_time;
-    TimePoint update_time;  // Of the last demand older than kMinBacklogAge.
-  };
-
-  // Returns Offers::has_widespread_expiry.
-  bool update_widespread_expiry(ModelVersionId version_id, TimePoint now);
+  // Requires a waiting client.
+  YieldDecision update_yielding(ModelVersionId version_id, const PairLoad& load, bool has_only_backfill, TimePoint now);
   // Whether the rest of the pool is for new scans. It is not if the version has started none for its latency target.
   bool is_pool_reserved(ModelVersionId version_id, const PairLoad& load, TimePoint now) const;
-  // Whether the version must leave the spare capacity to a blocked one.
-  bool must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target, TimePoint now) const;
+  // Whether the version must leave the spare capacity to a blocked one whose last offer is not before `min_offer_time`.
+  bool must_yield(ModelVersionId version_id, bool has_only_backfill, Duration target, TimePoint now,
+                  TimePoint min_offer_time = TimePoint::min()) const;
 
   std::map<ModelVersionId, BlockedVersion> blocked_versions_;
   std::map<ModelVersionId, TimePoint> admission_times_;  // The last ones within kMinBacklogAge.
-  std::map<ModelVersionId, WidespreadExpiry> widespread_expiries_;
+  std::map<ModelVersionId, DeadlineMonitor> monitors_;
   std::map<ClientKey, WaitingClient> clients_;
   std::map<std::string, uint64_t> last_offer_numbers_;  // By hospital.
   uint64_t offer_number_ = 0;

@@ -20,7 +20,7 @@ class OfferAllocatorTest : public ::testing::Test {
       for (const auto& [key, count] : allocator_.allocate_offers({}, load_, now_).scan_counts) {
         if (count > 0) {  // A client of an earlier call may still be listed.
           counts.at(key) += count;
-          allocator_.record_admission({}, now_);
+          allocator_.record_admission({}, std::to_string(key), now_);
         }
       }
     }
@@ -46,8 +46,8 @@ TEST_F(OfferAllocatorTest, TheEndOfThePoolIsForNewUrgentAndExpiringRequests) {
   EXPECT_THAT(count_offers({{Priority::kLive, 1min}, {Priority::kBackfill, 1min}}, 60), ElementsAre(2, 0));
   EXPECT_THAT(count_offers({{Priority::kLive, 0s}}, 20), ElementsAre(20));
   EXPECT_THAT(count_offers({{Priority::kUrgent, 1min}}, 20), ElementsAre(20));
-  EXPECT_THAT(count_offers({{Priority::kLive, 1min, /*is_expiring=*/true}}, 20), ElementsAre(20));
-  EXPECT_THAT(count_offers({{.age = 1min, .is_due = true}}, 20), ElementsAre(20));
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min, {{1s}, 1}}}, 20), ElementsAre(20));
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min, {{14s}, 1}}}, 20), ElementsAre(20));
   load_.slot_count = 9;
   EXPECT_THAT(count_offers({{Priority::kLive, 1min}}, 20), ElementsAre(20));
   load_.slot_count = 8;
@@ -77,7 +77,7 @@ TEST_F(OfferAllocatorTest, FloodOfAFastModelPausesUntilASlowModelHasSpareCapacit
     for (size_t index = 0; index < report_count; ++index) {
       allocator_.set_demands(1, "other", {{slow_id, {}}}, now_);
       if (allocator_.allocate_offers(slow_id, slow_load, now_).get_count(1) > 0) {
-        allocator_.record_admission(slow_id, now_);
+        allocator_.record_admission(slow_id, "other", now_);
       }
       offer_count += count_offers({{}}, 1)[0];
     }
@@ -102,21 +102,30 @@ TEST_F(OfferAllocatorTest, UnusedOffersPauseAnotherModelOnlyBriefly) {
   EXPECT_THAT(offer_counts, ElementsAre(0, 0, 0, 1, 1, 1));
 }
 
-TEST_F(OfferAllocatorTest, ExpiryIsWidespreadOnlyWithThreeHospitalsAndOncePerBacklog) {
-  const auto count_widespread_reports = [&](size_t hospital_count, Duration duration) {
-    size_t report_count = 0;
-    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kReportInterval) {
-      for (ClientKey key = 0; key < 6; ++key) {
-        allocator_.set_demands(key, std::to_string(key % hospital_count), {{{}, {Priority::kLive, 16s, true}}}, now_);
-      }
-      report_count += allocator_.allocate_offers({}, load_, now_).has_widespread_expiry ? 1 : 0;
-    }
-    return report_count;
+TEST_F(OfferAllocatorTest, EarlierDeadlineGoesBeforeAnOlderRequestAndAFloodGoesLast) {
+  const Demand old_demand{Priority::kLive, 2min, {{10min}, 1}};
+  EXPECT_THAT(count_offers({old_demand, {Priority::kLive, 1min, {{5min}, 1}}}, 20), ElementsAre(5, 15));
+  EXPECT_THAT(count_offers({old_demand, {Priority::kLive, 0s, {{1min}, 1000}}}, 20), ElementsAre(16, 4));
+}
+
+TEST_F(OfferAllocatorTest, FloodYieldsItsTokensWhileABlockedModelHasAnOffer) {
+  const ModelVersionId other_id{{1}};
+  const auto must_flood_yield = [&] {
+    allocator_.set_demands(0, "flood", {{{}, {}}}, now_);
+    allocator_.set_demands(1, "other", {{other_id, {}}}, now_);
+    allocator_.allocate_offers(other_id, load_, now_);
+    const bool must_yield = allocator_.allocate_offers({}, load_, now_).yield_decision.must_yield("flood");
+    allocator_.record_admission({}, "flood", now_);
+    return must_yield;
   };
-  EXPECT_EQ(count_widespread_reports(2, 10s), 0);
-  EXPECT_EQ(count_widespread_reports(3, 100s), 64s / kReportInterval);
-  now_ += 5s;
-  EXPECT_EQ(count_widespread_reports(3, 10s), 10s / kReportInterval);
+  load_.backlog = 2s;
+  for (size_t index = 0; index < 20; ++index, now_ += kReportInterval) {
+    EXPECT_FALSE(must_flood_yield());
+  }
+  load_.backlog = 0s;
+  EXPECT_TRUE(must_flood_yield());
+  allocator_.record_admission(other_id, "other", now_);
+  EXPECT_FALSE(must_flood_yield());
 }
 
 TEST_F(OfferAllocatorTest, DemandOfASilentClientExpires) {

@@ -69,22 +69,13 @@ inline constexpr size_t kRequestsPerExtraPair = 2;
 // A client with requests replaces its costliest unused pair at this interval, which is 10 times a TLS handshake.
 inline constexpr Duration kSubsetRotationInterval = std::chrono::seconds(1);
 
-// A request that an outage has delayed is expiring once it has waited for this fraction of its deadline. A lower one
-// delays new scans for backlogs that the spare capacity would serve in time.
-inline constexpr double kExpiringAgeFraction = 0.85;
-// The same for a request that has waited although a pair was ready. There is no spare capacity then, so the backlog
-// needs the rest of the deadline.
-inline constexpr double kOverloadExpiringAgeFraction = 0.5;
-// From this fraction it may also use a token. Earlier, younger requests with tokens would pass older ones without.
-inline constexpr double kPromotionAgeFraction = 0.93;
-// The age from which a late request belongs to the backlog, unless an outage has put it there. No younger request is
-// expiring, or delays newer ones. With short deadlines, that would make every scan of an overload late and save none.
+// New scans pass late requests while those need at most this fraction of a pair's capacity to meet their deadlines.
+// The rest covers errors of the capacity's estimate. It exceeds two hospitals' shares, so two floods delay no other.
+inline constexpr double kMaxDeadlineDensity = 0.6;
+// A hospital is overloaded once its requests have been expiring for this fraction of their deadline without an outage.
+inline constexpr double kOverloadDeadlineFraction = 0.25;
+// The age from which a late request belongs to the backlog, unless an outage has put it there.
 inline constexpr Duration kMinBacklogAge = 5 * kDefaultLatencyTarget;
-// New scans yield to a backlog for at most this many of its deadlines. One that lasts longer is a flood, or competes
-// with one, and would keep them late for good.
-inline constexpr int kMaxYieldDeadlineCount = 2;
-// While this many hospitals have expiring requests, the cause is no single flood, and all hospitals' new scans yield.
-inline constexpr size_t kWidespreadExpiryHospitalCount = 3;
 
 // Supply.
 

@@ -10,21 +10,38 @@ constexpr std::array kLivePriorities{Priority::kUrgent, Priority::kLive};
 
 }  // namespace
 
-std::set<Router::Position>& Router::get_waiting_set(const Request& request) {
+Router::Position Router::get_bulk_position(RequestKey key, const Request& request) {
+  return {request.priority, request.priority == Priority::kBackfill ? request.submission_time : request.deadline, key};
+}
+
+void Router::enqueue_request(RequestKey key) {
+  const Request& request = requests_.at(key);
   Queue& queue = queues_.at(request.version_id);
-  return request.is_bulk ? queue.bulk : queue.live;
+  if (request.is_bulk) {
+    queue.bulk.insert(get_bulk_position(key, request));
+  }
+  if (!request.is_bulk || (request.priority != Priority::kBackfill && request.submission_time >= queue.recent_time)) {
+    (request.is_bulk ? queue.recent : queue.live).emplace(request.priority, request.submission_time, key);
+  }
+}
+
+void Router::dequeue_request(RequestKey key) {
+  const Request& request = requests_.at(key);
+  Queue& queue = queues_.at(request.version_id);
+  queue.bulk.erase(get_bulk_position(key, request));
+  (request.is_bulk ? queue.recent : queue.live).erase({request.priority, request.submission_time, key});
 }
 
 void Router::add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time,
                          TimePoint deadline) {
-  const Request& request = requests_[key] = {.version_id = version_id,
-                                             .priority = priority,
-                                             .submission_time = submission_time,
-                                             .deadline = deadline,
-                                             .start_time = submission_time,
-                                             .is_bulk = priority == Priority::kBackfill};
+  requests_[key] = {.version_id = version_id,
+                    .priority = priority,
+                    .submission_time = submission_time,
+                    .deadline = deadline,
+                    .start_time = submission_time,
+                    .is_bulk = priority == Priority::kBackfill};
   ++queues_[version_id].request_count;
-  get_waiting_set(request).emplace(priority, submission_time, key);
+  enqueue_request(key);
 }
 
 void Router::remove_request(RequestKey key) {
@@ -33,8 +50,9 @@ void Router::remove_request(RequestKey key) {
     return;
   }
   const Request& request = entry->second;
-  get_waiting_set(request).erase({request.priority, request.submission_time, key});
-  if (--queues_.at(request.version_id).request_count == 0) {
+  Queue& queue = queues_.at(request.version_id);
+  dequeue_request(key);
+  if (--queue.request_count == 0) {
     queues_.erase(request.version_id);
   }
   running_keys_.erase(key);
@@ -56,7 +74,7 @@ void Router::end_attempt(RequestKey key, PairId pair_id, bool is_refused, TimePo
     queue.probe_time.reset();
     if (request.is_bulk) {
       request.backoff = std::clamp(2 * request.backoff, kReportInterval, 2 * kProbeInterval);
-      request.retry_time = now + (is_expiring(request) ? std::min(request.backoff, kLagLimit) : request.backoff);
+      request.retry_time = now + (is_due(request) ? std::min(request.backoff, kLagLimit) : request.backoff);
     }
   }
   request.attempts.erase(attempt);
@@ -64,7 +82,7 @@ void Router::end_attempt(RequestKey key, PairId pair_id, bool is_refused, TimePo
     // A failover keeps its class, and gets a new target.
     request.start_time = is_refused ? request.start_time : now;
     running_keys_.erase(key);
-    get_waiting_set(request).emplace(request.priority, request.submission_time, key);
+    enqueue_request(key);
   }
 }
 
@@ -82,7 +100,7 @@ bool Router::is_bulk_upload(const Request& request, const AttemptClass& attempt)
 
 void Router::start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt) {
   Request& request = requests_.at(key);
-  get_waiting_set(request).erase({request.priority, request.submission_time, key});
+  dequeue_request(key);
   request.attempts.push_back({.pair_id = candidate.id, .is_probe = attempt.is_probe});
   running_keys_.insert(key);
   if (!attempt.is_probe && is_starved(request)) {
@@ -96,18 +114,11 @@ void Router::route_requests(TimePoint now) {
   routing_time_ = now;
   start_second_attempts();
   for (auto& [version_id, queue] : queues_) {
-    if (queue.has_waiting_request() && get_candidates(version_id).empty() && fleet_.list_pairs(version_id).empty()) {
-      queue.outage_time = now;
-    }
-    update_queue_order(version_id, queue);
+    update_queue(version_id, queue);
   }
   for (const Priority priority : kLivePriorities) {
     for (auto& [version_id, queue] : queues_) {
-      if (queue.is_oldest_first) {
-        route_bulk_requests(queue, priority, now);
-      } else if (!queue.live.empty()) {
-        route_starved_request(queue, priority, now);
-      }
+      route_due_requests(queue, priority, now);
     }
     for (auto& [version_id, queue] : queues_) {
       route_live_requests(version_id, queue, priority, now);
@@ -124,17 +135,10 @@ void Router::route_requests(TimePoint now) {
   candidates_.clear();
 }
 
-bool Router::is_near_deadline(const Request& request, double age_fraction) const {
-  const Duration age = routing_time_ - request.submission_time;
-  return request.priority != Priority::kBackfill && age > kMinBacklogAge &&
-         to_seconds(age) > age_fraction * to_seconds(request.deadline - request.submission_time);
-}
-
-bool Router::is_expiring(const Request& request) const {
+bool Router::is_due(const Request& request) const {
   const Queue& queue = queues_.at(request.version_id);
-  return routing_time_ < queue.yield_end_time &&
-         is_near_deadline(request,
-                          queue.has_seen_outage(request) ? kExpiringAgeFraction : kOverloadExpiringAgeFraction);
+  return request.priority != Priority::kBackfill && !queue.is_overloaded &&
+         request.deadline <= routing_time_ + get_due_time(queue.reference_load.target);
 }
 
 bool Router::is_starved(const Request& request) const {
@@ -142,38 +146,74 @@ bool Router::is_starved(const Request& request) const {
   return wait_start_time < routing_time_ - kMinBacklogAge;
 }
 
-void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
+void Router::update_queue(ModelVersionId version_id, Queue& queue) {
+  queue.has_due_request = false;
   if (!queue.has_late_request()) {
-    queue.yield_end_time = TimePoint::max();
+    queue.late_requests = {};
+    queue.summary_time = TimePoint::min();
   }
-  queue.is_oldest_first =
-      queue.has_waiting_request() && routing_time_ < queue.yield_end_time &&
-      std::ranges::any_of(get_candidates(version_id), &PairLoad::has_widespread_expiry, &Candidate::load);
+  if (!queue.has_waiting_request()) {
+    return;
+  }
+  const std::vector<Candidate>& candidates = get_candidates(version_id);
+  if (candidates.empty() && fleet_.list_pairs(version_id).empty()) {
+    queue.outage_time = routing_time_;
+  }
+  if (!candidates.empty()) {
+    queue.is_overloaded = std::ranges::all_of(candidates, &PairLoad::is_overloaded, &Candidate::load);
+  }
+  queue.recent_time =
+      std::max(routing_time_ - std::max(kMinBacklogAge, 2 * queue.reference_load.target), queue.outage_time);
   for (const Priority priority : kLivePriorities) {
-    const auto oldest = queue.bulk.lower_bound({priority, TimePoint::min(), 0});
-    if (oldest == queue.bulk.end() || routing_time_ >= queue.yield_end_time) {
-      return;
-    }
-    // Another client's expiring requests hold no queue that is far from its own deadline.
-    const Request& request = requests_.at(std::get<RequestKey>(*oldest));
-    if (is_expiring(request) ||
-        (is_near_deadline(request, kOverloadExpiringAgeFraction) &&
-         std::ranges::any_of(get_candidates(version_id), &PairLoad::has_expiring_demand, &Candidate::load))) {
-      queue.is_oldest_first = true;
-      queue.yield_end_time = std::min(
-          queue.yield_end_time, routing_time_ + kMaxYieldDeadlineCount * (request.deadline - request.submission_time));
-    }
+    queue.recent.erase(queue.recent.lower_bound({priority, TimePoint::min(), 0}),
+                       queue.recent.lower_bound({priority, queue.recent_time, 0}));
+    visit_requests(queue.bulk, priority, TimePoint::max(), [&](RequestKey key) {
+      queue.has_due_request |= is_due(requests_.at(key));
+      return false;
+    });
+  }
+  queue.may_pass_backlog =
+      !queue.has_due_request &&
+      (candidates.empty() || !std::ranges::all_of(candidates, &PairLoad::must_yield, &Candidate::load));
+  if (queue.has_late_request() && queue.summary_time <= routing_time_ - kReportInterval) {
+    summarize_late_requests(queue, fleet_.list_pairs(version_id).size());
   }
 }
 
-// A promoted request may use its hospital's tokens and the reserve, and an urgent one never waits behind it.
+void Router::summarize_late_requests(Queue& queue, size_t pair_count) const {
+  queue.summary_time = routing_time_;
+  LateRequests& summary = queue.late_requests;
+  summary.deadlines.clear();
+  summary.expiring_age = {};
+  if (pair_count == 0) {
+    return;
+  }
+  std::vector<TimePoint> deadlines;
+  for (const auto& [priority, deadline, key] : queue.bulk) {
+    if (priority == Priority::kBackfill) {
+      break;
+    }
+    deadlines.push_back(deadline);
+    if (deadline < routing_time_ + kLagLimit && !queue.has_seen_outage(requests_.at(key))) {
+      summary.expiring_age = routing_time_ - requests_.at(key).submission_time;
+    }
+  }
+  std::ranges::sort(deadlines);
+  const size_t group_count = std::min(deadlines.size(), kMaxDeadlineGroupCount);
+  for (size_t index = 0; index < group_count; ++index) {
+    summary.deadlines.push_back(deadlines[index * deadlines.size() / group_count] - routing_time_);
+  }
+  summary.group_scan_count = static_cast<double>(deadlines.size()) / static_cast<double>(group_count * pair_count);
+}
+
+// A due request may use its hospital's tokens and the reserve, and an urgent one never waits behind it.
 // Without an outage it may be part of a flood, so its age leaves the other scans their part of the slack.
 AttemptClass Router::get_attempt_class(const Request& request) const {
   const Queue& queue = queues_.at(request.version_id);
-  if (request.priority == Priority::kUrgent && queue.is_oldest_first) {
+  if (request.priority == Priority::kUrgent && queue.has_due_request) {
     return {};
   }
-  if (request.is_bulk && is_expiring(request) && is_near_deadline(request, kPromotionAgeFraction)) {
+  if (request.is_bulk && is_due(request)) {
     return {.age = queue.has_seen_outage(request) ? Duration::zero() : queue.reference_load.get_spare_backlog()};
   }
   return {.is_bulk = request.is_bulk};
@@ -189,71 +229,65 @@ void Router::route_live_requests(ModelVersionId version_id, Queue& queue, Priori
   const bool has_late_requests = queue.has_late_request();
   const Duration max_age =
       has_late_requests ? reference.target - reference.idle_latency - reference.get_spare_backlog() : reference.target;
-  const bool is_held = priority != Priority::kUrgent && queue.is_oldest_first;
   bool has_capacity = true;
   for (auto next = queue.live.lower_bound({priority, TimePoint::min(), 0});
        next != queue.live.end() && std::get<Priority>(*next) == priority;) {
-    const auto position = next++;
-    const RequestKey key = std::get<RequestKey>(*position);
+    const RequestKey key = std::get<RequestKey>(*next++);
     Request& request = requests_.at(key);
     const Duration age = now - request.start_time;
-    // A request that can never be expiring would wait behind the backlog until its deadline.
-    const bool can_wait = request.deadline - request.submission_time > kMinBacklogAge;
+    const bool can_yield = priority != Priority::kUrgent && request.deadline > now + reference.target;
     if (age > max_age) {
+      dequeue_request(key);
       request.is_bulk = true;
       request.late_time = now;
-      queue.bulk.insert(queue.live.extract(position));
-    } else if (has_capacity && !(is_held && can_wait)) {
-      const AttemptClass attempt{.age = has_late_requests ? age : Duration::zero()};
-      const Selection selection = select_pair(key, attempt, Requirement::kAdmission);
-      has_capacity = selection.has_capacity;
-      if (selection.candidate != nullptr) {
-        start_attempt(key, *selection.candidate, attempt);
-      }
+      enqueue_request(key);
+    } else if (has_capacity && (queue.may_pass_backlog || !can_yield)) {
+      has_capacity = try_attempt(key, {.age = has_late_requests ? age : Duration::zero(), .can_yield = can_yield});
     }
   }
 }
 
-// Requests that have just become late go before an outage's backlog. Within both groups the oldest is first.
-void Router::visit_bulk_requests(const Queue& queue, Priority priority, TimePoint now,
-                                 const std::function<bool(RequestKey)>& visit) const {
-  const TimePoint boundary = priority == Priority::kBackfill ? TimePoint::min() : queue.get_recent_time(now);
-  for (const auto& [begin_time, end_time] : {std::pair(boundary, TimePoint::max()), {TimePoint::min(), boundary}}) {
-    for (auto next = queue.bulk.lower_bound({priority, begin_time, 0});
-         next != queue.bulk.end() && *next < Position(priority, end_time, 0);) {
-      const RequestKey key = std::get<RequestKey>(*next++);
-      if (now >= requests_.at(key).retry_time && !visit(key)) {
-        return;
-      }
+void Router::visit_requests(const std::set<Position>& positions, Priority priority, TimePoint now,
+                            const std::function<bool(RequestKey)>& visit) const {
+  for (auto next = positions.lower_bound({priority, TimePoint::min(), 0});
+       next != positions.end() && std::get<Priority>(*next) == priority;) {
+    const RequestKey key = std::get<RequestKey>(*next++);
+    if (now >= requests_.at(key).retry_time && !visit(key)) {
+      return;
     }
   }
 }
 
-void Router::route_bulk_requests(Queue& queue, Priority priority, TimePoint now) {
-  visit_bulk_requests(queue, priority, now, [this](RequestKey key) {
-    const AttemptClass attempt = get_attempt_class(requests_.at(key));
-    const Selection selection = select_pair(key, attempt, Requirement::kAdmission);
-    if (selection.candidate != nullptr) {
-      start_attempt(key, *selection.candidate, attempt);
+bool Router::try_attempt(RequestKey key, const AttemptClass& attempt) {
+  const Selection selection = select_pair(key, attempt, Requirement::kAdmission);
+  if (selection.candidate != nullptr) {
+    start_attempt(key, *selection.candidate, attempt);
+  }
+  return selection.has_capacity;
+}
+
+// New scans can use all capacity for good, as in a closed loop, so a backlog without progress takes one of their tokens
+// too.
+void Router::route_due_requests(Queue& queue, Priority priority, TimePoint now) {
+  visit_requests(queue.bulk, priority, now, [&](RequestKey key) {
+    const Request& request = requests_.at(key);
+    if (const AttemptClass attempt = get_attempt_class(request); !attempt.is_bulk) {
+      return try_attempt(key, attempt);
     }
-    return selection.has_capacity;
+    if (!queue.live.empty() && queue.may_pass_backlog && now >= queue.next_starved_start_time && is_starved(request)) {
+      try_attempt(key, {});
+    }
+    return false;
   });
 }
 
-// New scans can use all capacity for good, as in a closed loop, so a backlog without progress takes one of their
-// tokens.
-void Router::route_starved_request(Queue& queue, Priority priority, TimePoint now) {
-  const auto oldest = queue.bulk.lower_bound({priority, TimePoint::min(), 0});
-  if (now < queue.next_starved_start_time || oldest == queue.bulk.end() || std::get<Priority>(*oldest) != priority) {
-    return;
+void Router::route_bulk_requests(Queue& queue, Priority priority, TimePoint now) {
+  if (queue.may_pass_backlog) {
+    visit_requests(queue.recent, priority, now,
+                   [this](RequestKey key) { return try_attempt(key, {.is_bulk = true, .can_yield = true}); });
   }
-  const RequestKey key = std::get<RequestKey>(*oldest);
-  const Request& request = requests_.at(key);
-  if (is_starved(request) && now >= request.retry_time) {
-    if (Candidate* candidate = select_pair(key, {}, Requirement::kAdmission).candidate) {
-      start_attempt(key, *candidate, {});
-    }
-  }
+  visit_requests(queue.bulk, priority, now,
+                 [this](RequestKey key) { return try_attempt(key, get_attempt_class(requests_.at(key))); });
 }
 
 // A client that has waited for kProbeInterval without a refusal asks a leader why, which also makes it reclaim memory.
@@ -285,12 +319,12 @@ Demands Router::find_demands(PairId pair_id, TimePoint now, Congestion congestio
       return true;
     }
     const Queue& queue = queues_.at(request.version_id);
-    const bool is_recent = request.submission_time >= queue.get_recent_time(now);
-    const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time,
-                        is_expiring(request), request.deadline - now < kMinBacklogAge};
-    Demand& first = demands.try_emplace(request.version_id, demand).first->second;
-    const bool is_older = queue.is_oldest_first && demand.priority == first.priority && demand.age > first.age;
-    first = demand.priority < first.priority || is_older ? demand : first;
+    const bool is_recent = !request.is_bulk || queue.recent.contains({request.priority, request.submission_time, key});
+    const auto first = demands.find(request.version_id);
+    if (first == demands.end() || request.priority < first->second.priority) {
+      demands[request.version_id] = {request.priority, is_recent ? Duration::zero() : now - request.submission_time,
+                                     queue.late_requests};
+    }
     return true;
   };
   std::ranges::for_each(stalled_keys_, add_demand);
@@ -301,7 +335,8 @@ Demands Router::find_demands(PairId pair_id, TimePoint now, Congestion congestio
       }
     }
     for (const Priority priority : kPriorities) {
-      visit_bulk_requests(queue, priority, now, std::not_fn(add_demand));
+      visit_requests(queue.recent, priority, now, std::not_fn(add_demand));
+      visit_requests(queue.bulk, priority, now, std::not_fn(add_demand));
     }
   }
   return demands;

@@ -102,27 +102,24 @@ class Router {
   struct Queue {
     size_t request_count = 0;
     // Those without an attempt.
-    std::set<Position> live;
-    std::set<Position> bulk;
+    std::set<Position> live;    // By submission.
+    std::set<Position> bulk;    // By deadline, and backfill by submission.
+    std::set<Position> recent;  // The late ones of `bulk` that are not part of the backlog yet, by submission.
     std::map<PairId, TimePoint> refusal_times;
     std::optional<TimePoint> probe_time;
     PairLoad reference_load;                   // The last report with the highest target.
     TimePoint outage_time = TimePoint::min();  // The last one at which no pair was ready.
-    // It has a backlog and a request of any client is expiring, or several hospitals' requests are. Only urgent
-    // requests then pass older ones.
-    bool is_oldest_first = false;
-    // From then until no late request waits, none is expiring and the queue is not oldest first.
-    TimePoint yield_end_time = TimePoint::max();
+    TimePoint recent_time = TimePoint::min();  // Earlier submissions are part of the backlog.
+    LateRequests late_requests;
+    TimePoint summary_time = TimePoint::min();  // Of `late_requests`.
+    bool is_overloaded = false;                 // At all pairs.
+    bool has_due_request = false;
+    bool may_pass_backlog = true;       // At some pair.
     TimePoint next_starved_start_time;  // From then on, a starved request goes before the live ones.
 
     bool has_late_request() const { return !bulk.empty() && std::get<Priority>(*bulk.begin()) != Priority::kBackfill; }
     bool has_seen_outage(const Request& request) const { return request.submission_time <= outage_time; }
     bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
-    Duration get_backlog_age() const { return std::max(kMinBacklogAge, 2 * reference_load.target); }
-    // The submission time from which requests are recent, and not part of the backlog.
-    TimePoint get_recent_time(TimePoint now) const {
-      return is_oldest_first ? TimePoint::max() : std::max(now - get_backlog_age(), outage_time);
-    }
   };
   struct Candidate {
     PairId id = 0;
@@ -137,7 +134,9 @@ class Router {
   };
   enum class Requirement { kNone, kAdmission, kAdmissionDespitePenalty };
 
-  std::set<Position>& get_waiting_set(const Request& request);
+  static Position get_bulk_position(RequestKey key, const Request& request);
+  void enqueue_request(RequestKey key);
+  void dequeue_request(RequestKey key);
   std::vector<Candidate> list_candidates(ModelVersionId version_id, const std::vector<PairState>& pairs) const;
   std::vector<Candidate>& get_candidates(ModelVersionId version_id);
   bool is_eligible(RequestKey key, PairId pair_id) const;
@@ -150,18 +149,21 @@ class Router {
   // The highest latency with which a further attempt would be timely, if the request may miss the target without one.
   std::optional<Duration> find_hedge_latency(RequestKey key);
   void start_second_attempts();
-  void update_queue_order(ModelVersionId version_id, Queue& queue);
-  bool is_near_deadline(const Request& request, double age_fraction) const;
-  bool is_expiring(const Request& request) const;
+  void update_queue(ModelVersionId version_id, Queue& queue);
+  void summarize_late_requests(Queue& queue, size_t pair_count) const;
+  // See get_due_time(). No request of an overloaded queue is.
+  bool is_due(const Request& request) const;
   bool is_starved(const Request& request) const;
   // Without a live request's own age.
   AttemptClass get_attempt_class(const Request& request) const;
   void route_live_requests(ModelVersionId version_id, Queue& queue, Priority priority, TimePoint now);
-  // Calls `visit` for each bulk request that is due, in the order of service, until it returns false.
-  void visit_bulk_requests(const Queue& queue, Priority priority, TimePoint now,
-                           const std::function<bool(RequestKey)>& visit) const;
+  // Calls `visit` for each request of `positions` that is not backing off, until it returns false.
+  void visit_requests(const std::set<Position>& positions, Priority priority, TimePoint now,
+                      const std::function<bool(RequestKey)>& visit) const;
+  // Returns whether a further request could start.
+  bool try_attempt(RequestKey key, const AttemptClass& attempt);
+  void route_due_requests(Queue& queue, Priority priority, TimePoint now);
   void route_bulk_requests(Queue& queue, Priority priority, TimePoint now);
-  void route_starved_request(Queue& queue, Priority priority, TimePoint now);
   void send_probe(Queue& queue, TimePoint now);
 
   Fleet& fleet_;

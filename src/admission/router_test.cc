@@ -111,41 +111,44 @@ TEST_F(RouterTest, RequestNearItsDeadlineTakesTheTokenOfANewerOneOfItsPriority) 
   EXPECT_THAT(bulk_flags_, ElementsAre(false, false));
 }
 
-TEST_F(RouterTest, OnlyAClientWithABacklogYieldsToAnotherClientsExpiringRequest) {
+TEST_F(RouterTest, OnlyLiveScansThatCanWaitYield) {
   loads_ = {kIdleLoad};
-  loads_[0].offer_count = 0;
-  loads_[0].has_expiring_demand = true;
-  add_request(0);
-  route_after(0s);
-  add_request(1, Priority::kLive, 1min, 100s);
-  const std::vector<PairLoad> loads = std::exchange(loads_, {});  // An outage, so that the request is not expiring.
-  route_after(100ms);
-  loads_ = loads;
-  add_request(2);
-  route_after(100ms);
-  EXPECT_THAT(keys_, ElementsAre(0));
-  loads_[0].has_expiring_demand = false;
-  route_after(100ms);
-  EXPECT_THAT(keys_, ElementsAre(0, 2));
-}
-
-TEST_F(RouterTest, WidespreadExpiryHoldsLiveScansOfAClientWithoutABacklog) {
-  loads_ = {kIdleLoad};
-  loads_[0].offer_count = 0;
-  loads_[0].has_widespread_expiry = true;
+  loads_[0].must_yield = true;
   add_request(0);
   add_request(1, Priority::kUrgent);
+  add_request(2, Priority::kLive, 0s, 3s);
   route_after(0s);
-  EXPECT_THAT(keys_, ElementsAre(1));
-  loads_[0].has_widespread_expiry = false;
+  EXPECT_THAT(keys_, ElementsAre(1, 2));
+  loads_[0].must_yield = false;
   route_after(100ms);
+  EXPECT_THAT(keys_, ElementsAre(1, 2, 0));
+}
+
+TEST_F(RouterTest, NewScanUsesAPairAtWhichItNeedNotYield) {
+  loads_.assign(2, kIdleLoad);
+  loads_[0].must_yield = true;
+  loads_[1].backlog = 500ms;
+  add_request(0, Priority::kLive, 1min);
+  add_request(1);
+  route_after(0s);
   EXPECT_THAT(keys_, ElementsAre(1, 0));
+  EXPECT_THAT(pair_ids_, ElementsAre(1, 0));
+}
+
+TEST_F(RouterTest, YieldingClientServesTheEarliestDeadlineFirst) {
+  loads_ = {kIdleLoad};
+  loads_[0].scan_time = 1ms;
+  loads_[0].must_yield = true;
+  add_request(0, Priority::kLive, 1min, 10min);
+  add_request(1, Priority::kLive, 4s, 10min);
+  add_request(2, Priority::kLive, 4s, 10s);
+  route_after(0s);
+  EXPECT_THAT(keys_, ElementsAre(2, 0, 1));
 }
 
 TEST_F(RouterTest, BacklogThatIsFarFromItsDeadlineHoldsNoNewScan) {
   loads_ = {kIdleLoad};
   loads_[0].offer_count = 0;
-  loads_[0].has_expiring_demand = true;
   add_request(0, Priority::kLive, 1min, 10min);
   route_after(100ms);
   add_request(1);
@@ -153,12 +156,42 @@ TEST_F(RouterTest, BacklogThatIsFarFromItsDeadlineHoldsNoNewScan) {
   EXPECT_THAT(keys_, ElementsAre(1));
 }
 
-TEST_F(RouterTest, WidespreadExpiryHoldsNoRequestThatCanNeverBeExpiring) {
-  loads_ = {kIdleLoad};
-  loads_[0].has_widespread_expiry = true;
-  add_request(0, Priority::kLive, 0s, 16s);
-  add_request(1, Priority::kLive, 0s, 15s);
+TEST_F(RouterTest, DemandDividesTheLateRequestsAmongThePairs) {
+  loads_.assign(4, {});
+  for (RequestKey key = 0; key < 2 * kMaxDeadlineGroupCount; ++key) {
+    add_request(key, Priority::kLive, 1min, 2min + key * 1s);
+  }
+  add_request(100, Priority::kBackfill, 1min, 61s);
   route_after(0s);
+  route_after(0s);
+  const LateRequests requests = router_.find_demands(0, now_).at({}).late_requests;
+  ASSERT_EQ(requests.deadlines.size(), kMaxDeadlineGroupCount);
+  EXPECT_EQ(requests.deadlines.front(), 60s);
+  EXPECT_EQ(requests.deadlines.back(), 90s);
+  EXPECT_EQ(requests.group_scan_count, 0.5);
+}
+
+TEST_F(RouterTest, DemandReportsAnExpiryUnlessAnOutageHasCausedIt) {
+  add_request(0, Priority::kLive, 20s, 20400ms);
+  route_after(0s);
+  loads_ = {{}};
+  route_after(200ms);
+  EXPECT_EQ(router_.find_demands(0, now_).at({}).late_requests.expiring_age, 0s);
+  add_request(2, Priority::kLive, 0s, 500ms);
+  loads_[0].target = 100ms;
+  route_after(200ms);
+  route_after(100ms);
+  EXPECT_EQ(router_.find_demands(0, now_).at({}).late_requests.expiring_age, 300ms);
+}
+
+TEST_F(RouterTest, OverloadedClientsNewScansPassItsDueRequests) {
+  loads_ = {kIdleLoad};
+  loads_[0].spare_slot_count = 0;
+  loads_[0].is_overloaded = true;
+  add_request(0, Priority::kLive, 29s, 30s);
+  route_after(0s);
+  add_request(1);
+  route_after(100ms);
   EXPECT_THAT(keys_, ElementsAre(1));
 }
 
@@ -237,7 +270,7 @@ TEST_F(RouterTest, LateRequestStatesItsDemandAndWaitsForAnOffer) {
   add_request(1, Priority::kLive, 1min);
   route_after(0s);
   EXPECT_TRUE(keys_.empty());
-  EXPECT_THAT(router_.find_demands(0, now_).at({}), ::testing::FieldsAre(Priority::kLive, 1min, false, false));
+  EXPECT_THAT(router_.find_demands(0, now_).at({}), ::testing::FieldsAre(Priority::kLive, 1min, ::testing::_));
   loads_[0].offer_count = 1;
   route_after(100ms);
   EXPECT_THAT(keys_, ElementsAre(1));

@@ -533,7 +533,8 @@ void Client::finish_if_no_pair_remains(PendingRequest& pending, const Error& err
   const size_t excluded_pair_count = std::ranges::count_if(
       pending.earliest_retry_times, [&](const auto& retry_time) { return retry_time.second >= pending.deadline; });
   if (pending.attempts.empty() && excluded_pair_count >= (pending.request.pair_id ? 1 : pool_.get_fleet_size())) {
-    finish_request(pending, error);
+    const bool is_expired = pending.deadline < loop_.get_time() + admission::kLagLimit;
+    finish_request(pending, is_expired ? explain_expiry(pending) : error);
   }
 }
 

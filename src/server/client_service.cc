@@ -93,7 +93,7 @@ class ClientService::Responder final : public AttemptClient {
       }
     }
     if (update.has_accepted()) {
-      service_.offer_allocator_.record_admission(version_id_, service_.server_.loop.get_time());
+      service_.offer_allocator_.record_admission(version_id_, hospital_name_, service_.server_.loop.get_time());
     }
     if (update.has_output()) {
       service_.usage_.count_attempt(hospital_name_, model_name_, version_id_, attempt_id_);
@@ -505,10 +505,12 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
   const Client& client = clients_.at(client_id);
   wire::ClientResponse response;
   wire::LoadReport& own_report = *response.mutable_load() = report;
-  own_report.set_token_count(callbacks_.count_tokens(client.connection->get_peer().organisation));
+  const std::string& hospital_name = client.connection->get_peer().organisation;
+  own_report.set_token_count(callbacks_.count_tokens(hospital_name));
   for (wire::VersionLoad& version : *own_report.mutable_versions()) {
-    version.set_has_expiring_demand(offers_[version.version_id()].has_expiring_demand);
-    version.set_has_widespread_expiry(offers_[version.version_id()].has_widespread_expiry);
+    const admission::YieldDecision& yield_decision = offers_[version.version_id()].yield_decision;
+    version.set_must_yield(yield_decision.must_yield(hospital_name));
+    version.set_is_overloaded(yield_decision.is_overloaded(hospital_name));
     if (const uint32_t count = offers_[version.version_id()].get_count(client_id);
         count != admission::kUnlimitedOfferCount) {
       version.set_offer_count(count);

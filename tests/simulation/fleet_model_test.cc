@@ -138,8 +138,8 @@ TEST_F(FleetEventTest, NoRequestExpiresWhileTwoOfThreePairsAreDownForOneAndAHalf
   EXPECT_EQ(simulate_fleet(scenario, kSeedCount).refused_count, 0);
 }
 
-// A known failure. 8 requests also expire if the pair serves the oldest first from the end of the cut.
-TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAvoidablyAfterACutNearTheCapacity) {
+// 8 requests also expire if the pair serves the oldest first from the end of the cut.
+TEST_F(FleetEventTest, NoRequestExpiresAvoidablyAfterACutNearTheCapacity) {
   const FleetScenario scenario{.pair_count = 1,
                                .scans_per_s = 5,
                                .duration_s = 70,
@@ -147,8 +147,7 @@ TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAvoidablyAfterACutNearTheCapacit
   EXPECT_LE(simulate_fleet(scenario, 2 * kSeedCount).refused_count, 8);
 }
 
-// A known failure. No request expires with a deadline of 18 s and a cut of 9 s.
-TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAfterACutOfHalfOfAShortDeadline) {
+TEST_F(FleetEventTest, NoRequestExpiresAfterACutOfHalfOfAShortDeadline) {
   const FleetScenario scenario{.pair_count = 4,
                                .scans_per_s = 18,
                                .duration_s = 60,
@@ -201,6 +200,23 @@ TEST_F(FleetEventTest, NewScansOfFewPairsAreTimelyBesideTheBacklogOfAMinutesCut)
   fmt::print("drained after {:.0f} s\n", outcome.drain_end_s - 100);
   expect_p99_within_target(outcome);
   EXPECT_LE(outcome.get_quantile(1), 15);
+}
+
+// The same with the pools that a resumed session keeps.
+TEST_F(FleetEventTest, BacklogOfAMinutesCutDrainsWithinTwoMinutesFromKeptPools) {
+  const FleetOutcome outcome =
+      simulate_fleet({.mode = kWithDeepPool,
+                      .pair_count = 3,
+                      .noise_fraction = 0.1,
+                      .scans_per_s = 3 * 0.84,
+                      .duration_s = 260,
+                      .deadline_s = 200,
+                      .measure_start_s = 115,
+                      .faults = {{.kind = FaultKind::kPowerLoss, .start_s = 40, .duration_s = 60, .keeps_pool = true}}},
+                     kSeedCount);
+  fmt::print("drained after {:.0f} s\n", outcome.drain_end_s - 100);
+  expect_p99_within_target(outcome);
+  EXPECT_LE(outcome.drain_end_s - 100, 120);
 }
 
 TEST_F(FleetEventTest, LastingOverloadOfAllHospitalsKeepsMostResultsTimely) {

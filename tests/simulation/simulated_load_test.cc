@@ -158,6 +158,23 @@ TEST_P(SimulatedLoadTest, FluctuatingBandwidthBehindLongQueuesKeepsTheRunningSca
   EXPECT_LE(run_until_time(90s).running_scan_count(), 36);
 }
 
+using SharedInterfaceTest = SimulatedLoadTest;
+
+// The interface carries half of the configured rate. Its queues delay all scans alike, and the leader cannot order
+// them.
+TEST_P(SharedInterfaceTest, FloodThatSaturatesAnInterfaceLeavesOtherHospitalsTimely) {
+  scenario_.server.peer_connection_count = 16;
+  start_simulation();
+  simulation_->get_environment().internet.set_access_link("pair0-party1", 8, 1000);
+  schedule_load(0.15 * get_capacity_scans_per_s(), 0s, 60s, kOtherHospitals);
+  schedule_load(2.5 * get_capacity_scans_per_s(), 10s, 60s, kFirstHospital);
+  run_until_time(70s);
+  summarize_requests(10s, 60s, kFirstHospital);
+  const Summary others = summarize_requests(10s, 60s, kOtherHospitals);
+  EXPECT_EQ(others.get_miss_count(), 0);
+  EXPECT_LE(get_quantile(others.succeeded_s, 0.99), 3);
+}
+
 class FastLinkTest : public SimulatedLoadTest {
  protected:
   FastLinkTest() {
@@ -289,6 +306,8 @@ TEST_P(SimulatedLoadTest, FailoversTakeAtMostFiveSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, SimulatedLoadTest, list_load_parameters(), format_load_parameters);
 INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, PartialOutageTest, ::testing::Values(LoadParameters{4096, 0}),
+                         format_load_parameters);
+INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, SharedInterfaceTest, ::testing::Values(LoadParameters{4096, 0}),
                          format_load_parameters);
 INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, FastLinkFloodTest, ::testing::Values(LoadParameters{4096, 1}),
                          format_load_parameters);

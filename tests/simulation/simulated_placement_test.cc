@@ -293,7 +293,7 @@ class RandomPlacementTest : public PlacementTest, public ::testing::WithParamInt
 
 // At most a third of the pairs are lost or draining at a time.
 TEST_P(RandomPlacementTest, NoPlacementChangeFailsAScan) {
-  scenario_.seed = GetParam();
+  scenario_.seed += GetParam();
   scenario_.dealer_count = GetParam() % 2 == 0 ? 2 : 0;
   start_fleet(5);
   Generator generator(GetParam());

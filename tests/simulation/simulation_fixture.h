@@ -13,6 +13,7 @@ class SimulationTest : public ::testing::Test {
   SimulationTest() {
     spdlog::set_level(spdlog::level::critical);
     scenario_.request_count = 0;
+    scenario_.seed = GTEST_FLAG_GET(random_seed);
   }
 
   void start_simulation() {

@@ -1,6 +1,7 @@
 #include "admission/testing/fleet_model.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest.h>
 
 #include <atomic>
 #include <cmath>
@@ -62,6 +63,7 @@ struct Pair {
   TimePoint resume_time;
   TimePoint last_scan_time;
   std::optional<TimePoint> session_end_time;
+  bool keeps_pool = false;
   std::map<FaultKind, Fault> slowdowns;
   // What the clients have last received.
   TimePoint report_time;
@@ -136,8 +138,8 @@ class FleetModel {
       PairState state{pair.id, pair.report_time, pair.loads[version_index]};
       state.load->token_count = pair.tracker.count_tokens(name, pair.report_time);
       state.load->offer_count = pair.offers[version_index].get_count(index);
-      state.load->has_expiring_demand = pair.offers[version_index].has_expiring_demand;
-      state.load->has_widespread_expiry = pair.offers[version_index].has_widespread_expiry;
+      state.load->must_yield = pair.offers[version_index].yield_decision.must_yield(name);
+      state.load->is_overloaded = pair.offers[version_index].yield_decision.is_overloaded(name);
       return state;
     }
     std::vector<PairState> list_pairs(ModelVersionId version_id) const override {
@@ -285,6 +287,7 @@ class FleetModel {
           continue;
         }
         pair.resume_time = now_ + duration;
+        pair.keeps_pool = fault.keeps_pool;
         if (fault.kind == FaultKind::kKill || duration >= kSessionTimeout) {
           pair.session_end_time = now_ + (fault.kind == FaultKind::kKill ? 0s : kSessionTimeout);
         }
@@ -365,7 +368,7 @@ class FleetModel {
         send_reply(pair, attempt, Reply::kFailed);
       }
       pair.tracker = create_tracker();
-      pair.bundle_counts = {};
+      pair.bundle_counts = pair.keeps_pool ? pair.bundle_counts : std::array<double, 2>{};
       pair.ready_time = pair.resume_time + from_seconds(scenario_.mode.session_setup_s * (1 + draw_fraction()));
       pair.session_end_time.reset();
     }
@@ -463,7 +466,7 @@ class FleetModel {
       send_reply(pair, attempt, is_admitted(decision) ? Reply::kAccepted : Reply::kRefused);
       pair.tracker.record_decision(name, attempt.attempt_class, decision, get_cost(attempt.version_index), now_);
       if (is_admitted(decision)) {
-        pair.allocator.record_admission(get_version_id(attempt.version_index), now_);
+        pair.allocator.record_admission(get_version_id(attempt.version_index), name, now_);
         --pair.bundle_counts[attempt.version_index];
         pair.last_scan_time = now_;
         pair.tracker.start_scan(next_key_, get_cost(attempt.version_index), now_);
@@ -502,7 +505,7 @@ FleetOutcome simulate_fleet(const FleetScenario& scenario, size_t seed_count) {
   while (threads.size() < kThreadCount) {
     threads.emplace_back([&] {
       for (size_t index = next_index++; index < seed_count; index = next_index++) {
-        outcomes[index] = FleetModel(scenario, index + 1).run_scenario();
+        outcomes[index] = FleetModel(scenario, index + 1 + 1000 * GTEST_FLAG_GET(random_seed)).run_scenario();
       }
     });
   }

@@ -36,6 +36,7 @@ struct Fault {
   double duration_s = 20;
   double factor = 1;                 // Of a slowdown.
   std::optional<size_t> pair_index;  // All pairs if empty.
+  bool keeps_pool = false;           // The servers resume their session after a cut of the network.
 };
 
 struct FleetScenario {
@@ -78,7 +79,7 @@ struct FleetOutcome {
   double get_quantile(double fraction) const;
 };
 
-// Runs the seeds 1 to `seed_count`, and prints a summary.
+// Runs the seeds 1 to `seed_count`, and prints a summary. --gtest_random_seed=N adds 1000 N to them.
 FleetOutcome simulate_fleet(const FleetScenario& scenario, size_t seed_count);
 
 }  // namespace twinfer::admission::testing
