@@ -137,6 +137,7 @@ mechanism's formulas and rules.
 - [Latency that the concurrency limit does not control](concurrency-limit.md)
 - [Keeping results timely under overload](overload-shedding.md)
 - [Outages, backlog and failover](outage-backlog.md)
+- [One order for late requests](deadline-order.md)
 - [Client routing and failover](client-routing.md)
 - [Link queues, CPU time and admission](link-queues-and-cpu.md)
 
