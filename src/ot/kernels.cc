@@ -247,7 +247,7 @@ class TapReader {
 };
 
 // Finishes the leaves of a group, and applies the LPN code to them.
-template <bool kIsSender>
+template <bool kIsSender, PrefetchLevel kLevel>
 class RowEncoder {
  public:
   HWY_INLINE RowEncoder(const TreeGroup& trees, const RowGroup& rows, const Puncture& puncture)
@@ -274,7 +274,7 @@ class RowEncoder {
   HWY_INLINE void prefetch_tap(const uint32_t* offsets, size_t tap) const {
     TWINFER_UNROLL
     for (size_t row = 0; row < kRowCount; ++row) {
-      __builtin_prefetch(table_ + offsets[tap * kStepRowCount + row]);
+      __builtin_prefetch(table_ + offsets[tap * kStepRowCount + row], 0, kLocality);
     }
     asm volatile("");  // GCC 12 deletes the calls of a function that only prefetches.
   }
@@ -307,7 +307,7 @@ class RowEncoder {
       TWINFER_UNROLL
       for (size_t tap = 0; tap < kTapCount; ++tap) {
         if (tap >= kHashTapCount) {
-          __builtin_prefetch(table + next_offsets[tap * kStepRowCount + row]);
+          __builtin_prefetch(table + next_offsets[tap * kStepRowCount + row], 0, kLocality);
         }
         const auto* entry = reinterpret_cast<const Block*>(table + offsets[tap * kStepRowCount + row]);
         TWINFER_UNROLL
@@ -336,6 +336,7 @@ class RowEncoder {
 
  private:
   using Part = BlockVector<kMaxLaneCount>;
+  static constexpr int kLocality = kLevel == PrefetchLevel::kL1 ? 3 : 2;
   static constexpr size_t kPartCount = kTreesPerGroup / Part::kLaneCount;
 
   static HWY_INLINE Part load_part(const Block* row, size_t part) {
@@ -396,9 +397,8 @@ HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, const Block& delta, Vect
   }
 }
 
-// The table exceeds the L2 cache. So each step prefetches the next one's lines, and the LPN code finds them in the L1
-// cache.
-template <typename Vector, bool kIsSender>
+// The table exceeds the L2 cache. So each step prefetches the next one's lines.
+template <typename Vector, bool kIsSender, PrefetchLevel kLevel>
 class GroupEncoder {
  public:
   HWY_INLINE GroupEncoder(const TreeGroup& trees, const RowGroup& rows, const Puncture& puncture)
@@ -482,23 +482,33 @@ class GroupEncoder {
   }
 
   TapReader<Vector> taps_;
-  RowEncoder<kIsSender> encoder_;
+  RowEncoder<kIsSender, kLevel> encoder_;
   alignas(64) Secret<Block[kStepOtCount]> step_cots_;
   const TreeGroup& trees_;
   const size_t step_count_;
 };
 
-template <typename Vector>
-void expand_group(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads) {
+template <typename Vector, PrefetchLevel kLevel>
+void expand_group_at_level(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads) {
   constexpr std::make_index_sequence<kTreesPerGroup / Vector::kLaneCount> kParts;
   Secret<Puncture> puncture;
   if (trees.delta != nullptr) {
     expand_trees<Vector, true>(trees, *trees.delta, puncture.value, kParts);
-    GroupEncoder<Vector, true>(trees, rows, puncture.value).encode_group(pads);
+    GroupEncoder<Vector, true, kLevel>(trees, rows, puncture.value).encode_group(pads);
   } else {
     expand_trees<Vector, false>(trees, {}, puncture.value, kParts);
-    GroupEncoder<Vector, false>(trees, rows, puncture.value).encode_group(pads);
+    GroupEncoder<Vector, false, kLevel>(trees, rows, puncture.value).encode_group(pads);
   }
+}
+
+template <typename Vector>
+void expand_group(const TreeGroup& trees, const RowGroup& rows, const PadOutput* pads) {
+  thread_local PrefetchSelector selector;
+  const auto start_time = std::chrono::steady_clock::now();
+  rows.prefetch_level.value_or(selector.get_level()) == PrefetchLevel::kL1
+      ? expand_group_at_level<Vector, PrefetchLevel::kL1>(trees, rows, pads)
+      : expand_group_at_level<Vector, PrefetchLevel::kL2>(trees, rows, pads);
+  selector.record_duration(std::chrono::steady_clock::now() - start_time);
 }
 
 template <size_t kLaneCount, typename Vector = BlockVector<kLaneCount>>

@@ -5,9 +5,11 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "ot/parameters.h"
+#include "ot/prefetch_selector.h"
 
 namespace twinfer::ot {
 
@@ -80,6 +82,7 @@ struct RowGroup {
   size_t log_dimension = 0;
   KeyStream matrix;
   const Block* table = nullptr;
+  std::optional<PrefetchLevel> prefetch_level;  // By default, that of the thread's PrefetchSelector.
 };
 
 // A pad of the COT y is the first words of AES_key(y) ^ y. Each four rows are transposed: the COT of row 4 q + r and

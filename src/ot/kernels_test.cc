@@ -86,11 +86,12 @@ struct SmallGroup {
                           .step_sums = step_sums.data(),
                           .syndromes = syndromes.data(),
                           .syndrome_choices = choices.data()};
-    get_kernels().expand_group(trees, {log_dimension, kMatrix, table.data()}, nullptr);
+    get_kernels().expand_group(trees, {log_dimension, kMatrix, table.data(), prefetch_level}, nullptr);
     return get_kernels().sum_syndromes(syndromes, delta == nullptr ? choices.data() : nullptr, {5, 6});
   }
 
   size_t log_dimension = 8;
+  std::optional<PrefetchLevel> prefetch_level;
   std::vector<Block> table = std::vector<Block>(kTreesPerGroup << log_dimension);
   std::vector<Block> leaves = std::vector<Block>(kTreesPerGroup << kDepth);
 };
@@ -112,8 +113,11 @@ TEST(KernelsTest, RowsHaveTheReferenceTapsInEveryPublishedDimension) {
       }
     }
     for_each_target([&] {
-      group.expand_trees(&kDelta, {}, corrections);
-      EXPECT_TRUE(group.leaves == expected) << parameters.name;
+      for (const PrefetchLevel level : {PrefetchLevel::kL1, PrefetchLevel::kL2}) {
+        group.prefetch_level = level;
+        group.expand_trees(&kDelta, {}, corrections);
+        EXPECT_TRUE(group.leaves == expected) << parameters.name;
+      }
     });
   }
 }
