@@ -16,6 +16,10 @@ constexpr int64_t kMinDeliveredBytes = 16 << 10;
 constexpr double kMaxLossFraction = 0.03;
 constexpr uint32_t kMaxLostSegmentCount = 8;
 constexpr size_t kMaxLossySampleCount = 3;
+// A path that is fast enough has delivered a sample's bytes at their rate after one round trip and this much more.
+constexpr Duration kMaxDeliveryDelay = 100ms;
+// The queue that lowers the rate. A burst that two samples divide appears as half of it.
+constexpr Duration kMaxQueueDelay = 50ms;
 // A reduction goes to this fraction of the delivery rate, so that the queue drains, and at most halves the rate.
 constexpr double kDrainFraction = 0.9;
 constexpr double kMinRateFraction = 1.0 / 32;
@@ -30,6 +34,14 @@ RateController::RateController(double max_bytes_per_s, TimePoint now)
       reduced_bytes_per_s_(max_bytes_per_s),
       reduction_time_(now),
       sample_time_(now) {}
+
+void RateController::update_excess(TimePoint max_end_time, double delivery_rate) {
+  for (; !transmissions_.empty() && transmissions_.front().end_time <= max_end_time; transmissions_.pop_front()) {
+    const Transmission& oldest = transmissions_.front();
+    const double delivered_bytes = delivery_rate * to_seconds(oldest.end_time - oldest.begin_time);
+    excess_bytes_ = std::max(excess_bytes_ + oldest.byte_count - delivered_bytes, 0.0);
+  }
+}
 
 void RateController::add_sample(TimePoint now, const PathCounters& increase, Duration round_trip) {
   const TimePoint begin_time = std::exchange(sample_time_, now);
@@ -47,13 +59,21 @@ void RateController::add_sample(TimePoint now, const PathCounters& increase, Dur
     delivery_rates_.push_front(static_cast<double>(increase.delivered_bytes) / to_seconds(now - begin_time));
     delivery_rates_.resize(kDeliveryRateCount);
   }
+  const double delivery_rate = delivery_rates_.empty() ? 0 : std::ranges::max(delivery_rates_);
+  const double lost_fraction = static_cast<double>(lost_count) / std::max(increase.sent_segment_count, 1U);
+  transmissions_.push_back({begin_time, now, (1 - lost_fraction) * static_cast<double>(increase.sent_bytes)});
+  // No reduction goes below half of the rate, so slower traffic is no evidence for one.
+  const double service_rate = std::max(delivery_rate, bytes_per_s_ / 2);
+  update_excess(now - round_trip - kMaxDeliveryDelay, service_rate);
+  const bool has_long_queue = excess_bytes_ > service_rate * to_seconds(kMaxQueueDelay);
   // A path that delivers nothing is cut, whatever its rate.
-  if (has_traffic && lossy_sample_times_.size() > kMaxLossySampleCount) {
-    const double delivery_rate = std::ranges::max(delivery_rates_);
+  if (has_traffic && (has_long_queue || lossy_sample_times_.size() > kMaxLossySampleCount)) {
     reduced_bytes_per_s_ = std::max({kDrainFraction * std::min(delivery_rate, bytes_per_s_), bytes_per_s_ / 2,
                                      kMinRateFraction * max_bytes_per_s_});
     reduction_time_ = now;
     lossy_sample_times_.clear();
+    transmissions_.clear();
+    excess_bytes_ = 0;
   }
   const double growth_factor = std::exp(std::pow(to_seconds(now - reduction_time_) / kRecoveryTimeS, 2));
   bytes_per_s_ = std::min(max_bytes_per_s_, reduced_bytes_per_s_ * std::min(growth_factor, 1 / kMinRateFraction));

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace twinfer::transport {
 namespace {
 
@@ -16,13 +18,14 @@ struct PathModel {
     constexpr Duration kInterval = 25ms;
     double total_bytes = 0;
     for (const TimePoint end_time = time + duration; time < end_time;) {
-      const double sent_bytes = controller.get_bytes_per_s() * to_seconds(kInterval);
+      const double sent_bytes = load_fraction * controller.get_bytes_per_s() * to_seconds(kInterval);
       const double lost_bytes = loss_fraction * sent_bytes;
       queued_bytes += sent_bytes - lost_bytes;
       const double delivered_bytes =
           std::min(queued_bytes, rate_fraction * kConfiguredBytesPerS * to_seconds(kInterval));
       const double dropped_bytes = std::max(0.0, queued_bytes - delivered_bytes - max_queued_bytes);
       queued_bytes -= delivered_bytes + dropped_bytes;
+      peak_queued_bytes = std::max(peak_queued_bytes, queued_bytes);
       time += kInterval;
       total_bytes += sent_bytes;
       controller.add_sample(time,
@@ -38,7 +41,9 @@ struct PathModel {
   double rate_fraction = 1;
   double max_queued_bytes = 50e3;
   double loss_fraction = 0;
+  double load_fraction = 1;
   double queued_bytes = 0;
+  double peak_queued_bytes = 0;
   TimePoint time;
   RateController controller{kConfiguredBytesPerS, time};
 };
@@ -64,6 +69,28 @@ TEST(RateControllerTest, FollowsASlowerPathAndRecoversAfterIt) {
     path.rate_fraction = 1;
     path.run_for(20s);
     EXPECT_EQ(path.controller.get_bytes_per_s(), kConfiguredBytesPerS);
+  }
+}
+
+TEST(RateControllerTest, FollowsASlowerPathWhoseQueueNeverOverflows) {
+  for (const double rate_fraction : {0.05, 0.3, 0.5, 0.9}) {
+    PathModel path{.rate_fraction = rate_fraction, .max_queued_bytes = HUGE_VAL};
+    path.run_for(2s);
+    path.queued_bytes = path.peak_queued_bytes = 0;  // The model has no windows that bound the initial queue.
+    EXPECT_NEAR(path.run_for(60s) / rate_fraction, 1, 0.1) << rate_fraction;
+    EXPECT_LT(path.peak_queued_bytes / (rate_fraction * kConfiguredBytesPerS), 0.1) << rate_fraction;
+  }
+}
+
+TEST(RateControllerTest, IgnoresAStallThatLosesNothing) {
+  for (const double earlier_load_fraction : {0.01, 1.0}) {
+    PathModel path{.max_queued_bytes = HUGE_VAL, .load_fraction = earlier_load_fraction};
+    path.run_for(5s);
+    path.load_fraction = 1;
+    path.rate_fraction = 0;
+    path.run_for(100ms);
+    path.rate_fraction = 1;
+    EXPECT_NEAR(path.run_for(5s), 1, 1e-9) << earlier_load_fraction;
   }
 }
 
