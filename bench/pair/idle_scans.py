@@ -9,6 +9,7 @@ and CPU time include the refill. One further scan goes through a gateway. Exits 
 import argparse
 import json
 import os
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -48,9 +49,11 @@ def measure_model(program: Program, model: Path, arguments: argparse.Namespace) 
     with start_cluster(program, flags) as cluster:
         try:
             publication_s = cluster.time_publication(model)
+            print(f"{model.stem}: published in {publication_s:.0f} s", file=sys.stderr)
             start_time_s = time.monotonic()
             cluster.wait_until_idle()
             first = cluster.take_sample()
+            print(f"{model.stem}: filled the pool in {first.time_s - start_time_s:.0f} s", file=sys.stderr)
             latencies_s = []
             for scan in scans[: arguments.scan_count]:
                 before = cluster.take_sample()
@@ -60,6 +63,7 @@ def measure_model(program: Program, model: Path, arguments: argparse.Namespace) 
                 after = cluster.take_sample()
                 cluster.compare_with_reference(scan, result)
                 latencies_s.append(round(result["latency_s"], 2))
+                print(f"{model.stem}: a scan took {latencies_s[-1]} s", file=sys.stderr)
                 cluster.wait_until_idle()
             last = cluster.take_sample()
             gateway_latency_s = time_gateway_scan(cluster, scans[arguments.scan_count])
@@ -83,6 +87,7 @@ def measure_model(program: Program, model: Path, arguments: argparse.Namespace) 
         "core_s_during_last_scan": round(get_mean_increase(before, after, "cpu_s"), 1),
         "peak_gib": round(max(last.sum_counter(group, "peak_resident_bytes") for group in GROUPS) / 2**30, 1),
         "bundles": first.sum_counter("leader", "pool_bundle_count"),
+        "triples": first.sum_counter("leader", "pool_triple_count"),
         "publish_s": round(publication_s),
         "fill_s": round(first.time_s - start_time_s),
     }

@@ -48,6 +48,19 @@ TEST(OrderPlanTest, TriplesAreDividedByDemandWithinTheirMemory) {
   EXPECT_THAT(get_triple_targets({{}}), ElementsAre(0));
 }
 
+TEST(OrderPlanTest, GenerationTrafficBoundsAPoolWithoutDealers) {
+  const auto get_counts = [](size_t transfer_mb, size_t triple_bytes) {
+    const VersionSupply version{.triple_bytes = triple_bytes, .transfer_bytes = transfer_mb * 1'000'000};
+    const OrderPlan plan = plan_orders({&version, 1}, {48, 1000, 0, 96}).front();
+    return std::array{plan.target_slot_count, plan.target_triple_count};
+  };
+  EXPECT_THAT(get_counts(16, 1), ElementsAre(48, 96));  // ResNet-18.
+  EXPECT_THAT(get_counts(58, 1), ElementsAre(48, 20));
+  EXPECT_THAT(get_counts(448, 1), ElementsAre(8, 0));  // ViT-S.
+  EXPECT_THAT(get_counts(5000, 1), ElementsAre(kStudyScanCount, 0));
+  EXPECT_THAT(get_counts(448, 0), ElementsAre(48, 0));
+}
+
 TEST(OrderPlanTest, PoolGrowsWithTheConsumptionWithinItsMemory) {
   const PoolState busy_pool{16, 1000, 40};
   EXPECT_THAT(get_targets({{}}, busy_pool), ElementsAre(40));

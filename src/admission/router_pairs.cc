@@ -7,8 +7,9 @@ namespace twinfer::admission {
 namespace {
 
 // By how much one more scan on each pair would be slower than on the fastest pair when idle. A pair without a current
-// profile counts as the fastest, and so does one within the resolution of the reports. A pool that is not full adds a
-// little.
+// profile counts as the fastest, and so does one within the resolution of the reports. An empty pool adds as much as
+// the backlog that bulk scans may cause, so that a pair's part of the scans falls to its rate of generation long before
+// that (journal/falling-pools.md).
 std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
   std::optional<Duration> min_latency;
   for (const PairState& pair : pairs) {
@@ -23,7 +24,7 @@ std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
     const Duration excess =
         load.penalty + (load.is_profile_current ? load.idle_latency - *min_latency : Duration::zero());
     costs.push_back(std::max(excess - kReportInterval, Duration::zero()) + load.backlog +
-                    from_seconds(load.pool_deficit * to_seconds(kEmptyPoolCost)));
+                    from_seconds(load.pool_deficit * to_seconds(load.get_spare_backlog())));
   }
   return costs;
 }
