@@ -81,7 +81,8 @@ size_t StripedSender::get_window_payload_bytes(const Path& path) const {
   const size_t probe_segment_count = uses_parity_ || state.free_segment_count == 0 ? 0 : 1;
   const size_t window_bytes =
       std::min((state.free_segment_count - probe_segment_count) * state.segment_bytes, state.free_receive_bytes);
-  const size_t overhead_bytes = get_overhead_bytes(state, window_bytes);
+  const size_t overhead_bytes =
+      options_.header_bytes + sizeof(ParityTag) + get_record_overhead_bytes(state, window_bytes);
   const size_t payload_bytes = window_bytes - std::min(window_bytes, overhead_bytes);
   const size_t unit_bytes = options_.payload_unit_bytes;
   const size_t rounded_bytes = payload_bytes - payload_bytes % unit_bytes;
@@ -93,25 +94,16 @@ size_t StripedSender::get_window_payload_bytes(const Path& path) const {
   return rounded_bytes + (must_round_up ? unit_bytes : 0);
 }
 
-size_t StripedSender::get_overhead_bytes(const PathState& state, size_t payload_bytes) const {
-  return options_.header_bytes + sizeof(ParityTag) + get_record_overhead_bytes(state, payload_bytes);
-}
-
-size_t StripedSender::get_paced_payload_bytes(const PathState& state) const {
+size_t StripedSender::get_paced_payload_bytes() const {
   const double bytes_per_s = rate_controller_.get_bytes_per_s();
-  auto payload_bytes = static_cast<size_t>(
+  const auto payload_bytes = static_cast<size_t>(
       bytes_per_s > 0 ? std::clamp(kMessageDurationS * bytes_per_s, kMinPacedPayloadBytes, kMaxPacedPayloadBytes)
                       : kMaxPacedPayloadBytes);
-  // A tunnel's CPU time is mostly per packet, so a message of several segments ends with a full one.
-  if (const size_t stream_bytes = payload_bytes + get_overhead_bytes(state, payload_bytes);
-      stream_bytes > state.segment_bytes) {
-    payload_bytes -= stream_bytes % state.segment_bytes;
-  }
   return payload_bytes - payload_bytes % options_.payload_unit_bytes;
 }
 
 size_t StripedSender::get_max_payload_bytes() const {
-  return std::min({get_window_payload_bytes(*selected_path_), get_paced_payload_bytes(selected_path_->state),
+  return std::min({get_window_payload_bytes(*selected_path_), get_paced_payload_bytes(),
                    uses_parity_ ? kParityPayloadBytes : SIZE_MAX});
 }
 

@@ -63,8 +63,7 @@ class StripedSender {
 
   void read_state(Path& path);
   size_t get_window_payload_bytes(const Path& path) const;
-  size_t get_overhead_bytes(const PathState& state, size_t payload_bytes) const;
-  size_t get_paced_payload_bytes(const PathState& state) const;
+  size_t get_paced_payload_bytes() const;
   Duration get_transmission_time(size_t byte_count) const;
   Path* find_open_path(size_t payload_bytes);
   bool select_path();

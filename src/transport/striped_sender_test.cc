@@ -107,15 +107,6 @@ TEST_F(StripedSenderTest, IdleConnectionFillsAWindowOfAnySize) {
   }
 }
 
-TEST_F(StripedSenderTest, APacedMessageEndsWithAFullSegment) {
-  for (const size_t segment_bytes : {8948, 59948}) {
-    connections_[0].state.segment_bytes = segment_bytes;
-    loop_.run_for(10ms);
-    ASSERT_TRUE(sender_.can_send_message(false));
-    EXPECT_GT((kHeaderBytes + sender_.get_max_payload_bytes()) % segment_bytes, segment_bytes - 1100);
-  }
-}
-
 TEST_F(StripedSenderTest, FillsTheLinkWithoutOverflowingAQueueOfTwoMilliseconds) {
   send_for(1 << 30, 0s);
   for (int step = 0; step < 500; ++step) {
