@@ -125,6 +125,7 @@ struct PathState {
   size_t record_overhead_bytes = 0;   // In the stream, for a message's header and for each 16 KiB of its payload.
   size_t free_segment_count = 2;      // Of the congestion window. 0 while TCP repairs a loss or holds unsent bytes.
   size_t unacknowledged_segment_count = 0;
+  size_t unacknowledged_bytes = 0;
   size_t free_receive_bytes = SIZE_MAX;  // Of the peer's receive window.
   Duration round_trip{};
   Duration min_round_trip{};

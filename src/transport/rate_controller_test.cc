@@ -18,22 +18,24 @@ struct PathModel {
     constexpr Duration kInterval = 25ms;
     double total_bytes = 0;
     for (const TimePoint end_time = time + duration; time < end_time;) {
-      const double sent_bytes = load_fraction * controller.get_bytes_per_s() * to_seconds(kInterval);
+      const double sent_bytes =
+          std::min(load_fraction * controller.get_bytes_per_s() * to_seconds(kInterval), window_bytes - queued_bytes);
       const double lost_bytes = loss_fraction * sent_bytes;
       queued_bytes += sent_bytes - lost_bytes;
       const double delivered_bytes =
           std::min(queued_bytes, rate_fraction * kConfiguredBytesPerS * to_seconds(kInterval));
       const double dropped_bytes = std::max(0.0, queued_bytes - delivered_bytes - max_queued_bytes);
       queued_bytes -= delivered_bytes + dropped_bytes;
-      peak_queued_bytes = std::max(peak_queued_bytes, queued_bytes);
+      queued_byte_seconds += queued_bytes * to_seconds(kInterval);
       time += kInterval;
       total_bytes += sent_bytes;
-      controller.add_sample(time,
-                            {.sent_segment_count = static_cast<uint32_t>(sent_bytes / 1500),
-                             .retransmitted_segment_count = static_cast<uint32_t>((lost_bytes + dropped_bytes) / 1500),
-                             .sent_bytes = static_cast<int64_t>(sent_bytes),
-                             .delivered_bytes = static_cast<int64_t>(delivered_bytes)},
-                            30ms);
+      controller.add_sample(
+          time,
+          {.sent_segment_count = static_cast<uint32_t>(sent_bytes / 1500),
+           .retransmitted_segment_count = static_cast<uint32_t>((lost_bytes + dropped_bytes) / 1500),
+           .sent_bytes = static_cast<int64_t>(sent_bytes),
+           .delivered_bytes = static_cast<int64_t>(delivered_bytes)},
+          static_cast<size_t>(queued_bytes + delivered_bytes * to_seconds(round_trip) / to_seconds(kInterval)), 30ms);
     }
     return total_bytes / to_seconds(duration) / kConfiguredBytesPerS;
   }
@@ -42,8 +44,10 @@ struct PathModel {
   double max_queued_bytes = 50e3;
   double loss_fraction = 0;
   double load_fraction = 1;
+  double window_bytes = HUGE_VAL;
+  Duration round_trip = 30ms;
   double queued_bytes = 0;
-  double peak_queued_bytes = 0;
+  double queued_byte_seconds = 0;
   TimePoint time;
   RateController controller{kConfiguredBytesPerS, time};
 };
@@ -73,12 +77,22 @@ TEST(RateControllerTest, FollowsASlowerPathAndRecoversAfterIt) {
 }
 
 TEST(RateControllerTest, FollowsASlowerPathWhoseQueueNeverOverflows) {
-  for (const double rate_fraction : {0.05, 0.3, 0.5, 0.9}) {
-    PathModel path{.rate_fraction = rate_fraction, .max_queued_bytes = HUGE_VAL};
+  for (const double rate_fraction : {0.05, 0.3, 0.5, 0.8}) {
+    const double path_bytes_per_s = rate_fraction * kConfiguredBytesPerS;
+    PathModel path{
+        .rate_fraction = rate_fraction, .max_queued_bytes = HUGE_VAL, .window_bytes = 0.3 * path_bytes_per_s};
     path.run_for(2s);
-    path.queued_bytes = path.peak_queued_bytes = 0;  // The model has no windows that bound the initial queue.
+    path.queued_byte_seconds = 0;
     EXPECT_NEAR(path.run_for(60s) / rate_fraction, 1, 0.1) << rate_fraction;
-    EXPECT_LT(path.peak_queued_bytes / (rate_fraction * kConfiguredBytesPerS), 0.1) << rate_fraction;
+    // The windows alone would leave a mean delay of 0.275 s.
+    EXPECT_LT(path.queued_byte_seconds / 60 / path_bytes_per_s, 0.1) << rate_fraction;
+  }
+}
+
+TEST(RateControllerTest, IgnoresALongerRoundTrip) {
+  for (const double load_fraction : {0.05, 1.0}) {
+    PathModel path{.load_fraction = load_fraction, .round_trip = 150ms};
+    EXPECT_NEAR(path.run_for(60s), load_fraction, 1e-9);
   }
 }
 

@@ -69,7 +69,7 @@ void StripedSender::read_state(Path& path) {
   const PathState state = path.connection->read_path_state();
   path.read_time = loop_.get_time();
   if (state.counters.sent_bytes < path.state.counters.sent_bytes) {  // The socket has closed.
-    path.state.free_segment_count = 0;
+    path.state.free_segment_count = path.state.unacknowledged_bytes = 0;
     return;
   }
   statistics_.increase.add_increase(path.state.counters, state.counters);
@@ -254,12 +254,14 @@ void StripedSender::update_loss(const PathCounters& increase) {
 
 StripedSender::Statistics StripedSender::update_paths(Duration keep_alive_interval) {
   const TimePoint now = loop_.get_time();
+  size_t unacknowledged_bytes = 0;
   for (Path& path : paths_) {
     if (path.connection == nullptr || path.connection->get_queued_byte_count() > 0) {
       continue;
     }
     if (path.state.unacknowledged_segment_count > 0) {
       read_state(path);
+      unacknowledged_bytes += path.state.unacknowledged_bytes;
     }
     if (now - path.send_time > (now < path.active_end_time ? kActiveKeepAliveInterval : keep_alive_interval)) {
       send_on_path(path, {}, {});
@@ -267,7 +269,7 @@ StripedSender::Statistics StripedSender::update_paths(Duration keep_alive_interv
   }
   // The first connection has the most samples that are not delayed acknowledgements.
   const PathState& first_state = paths_.front().state;
-  rate_controller_.add_sample(now, statistics_.increase, first_state.min_round_trip);
+  rate_controller_.add_sample(now, statistics_.increase, unacknowledged_bytes, first_state.min_round_trip);
   update_loss(statistics_.increase);
   statistics_.round_trip = first_state.round_trip;
   statistics_.pacing_bytes_per_s = rate_controller_.get_bytes_per_s();

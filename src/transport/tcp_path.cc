@@ -81,6 +81,7 @@ PathState decode_path_state(const tcp_info& info) {
           .record_overhead_bytes = kRecordOverheadBytes,
           .free_segment_count = is_blocked ? 0 : window - std::min(window, info.tcpi_unacked),
           .unacknowledged_segment_count = info.tcpi_unacked,
+          .unacknowledged_bytes = stream_bytes - std::min<uint64_t>(stream_bytes, info.tcpi_bytes_acked),
           .free_receive_bytes = window_end - std::min(window_end, stream_bytes),
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .min_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),

@@ -14,6 +14,7 @@ TEST(TcpPathTest, SegmentsThatTheHostDroppedDoNotCloseTheReceiveWindow) {
   info.tcpi_bytes_sent = 1'000'100;
   info.tcpi_unacked = 1;
   EXPECT_EQ(decode_path_state(info).free_receive_bytes, 65'436);
+  EXPECT_EQ(decode_path_state(info).unacknowledged_bytes, 100);
   info.tcpi_bytes_sent += 100'000;
   EXPECT_EQ(decode_path_state(info).free_receive_bytes, 65'536 - 1448);
   info.tcpi_unacked = 0;
