@@ -6,10 +6,6 @@
 namespace twinfer::admission {
 namespace {
 
-// Bounds the time that a pair without dealers needs to fill its pool: about 30 s of a link of 1 Gbit/s, and 250
-// core-seconds. Both grow with a bundle's traffic, for every measured model.
-constexpr size_t kMaxPoolTransferBytes = 4'000'000'000;
-
 // Of bundles and triples together.
 size_t get_max_generated_count(const VersionSupply& version) {
   return version.triple_bytes == 0 ? SIZE_MAX : kMaxPoolTransferBytes / std::max<size_t>(version.transfer_bytes, 1);
@@ -41,8 +37,8 @@ size_t get_target_triple_count(const VersionSupply& version, double demand_fract
   const double fitting_count =
       kTripleMemoryFraction * static_cast<double>(pool.max_bytes) / static_cast<double>(version.triple_bytes);
   const size_t max_count = get_max_generated_count(version);
-  const size_t depth_count = std::min(pool.configured_triple_count,
-                                      max_count - std::min(max_count, get_target_slot_count(version, 1, pool)));
+  const size_t depth_count =
+      std::min(pool.configured_triple_count, max_count - std::min(max_count, get_target_slot_count(version, 1, pool)));
   // A single version's fraction is 1 only within the rounding error.
   return static_cast<size_t>(
       static_cast<float>(demand_fraction * std::min(static_cast<double>(depth_count), fitting_count)));

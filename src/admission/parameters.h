@@ -1,5 +1,5 @@
-// Every constant of the scheduling policy. Only the two pacing rates describe a link, and none a machine or a model.
-// journal/scheduling.md has the experiments.
+// Every constant of the scheduling policy. Only the supply's byte limits describe a link, and none a machine or a
+// model. journal/scheduling.md has the experiments.
 #pragma once
 
 #include <array>
@@ -51,10 +51,6 @@ inline constexpr double kDelayRiskFactor = 10;
 // The time constant of a penalty that the pings do not explain. Values from 2 to 60 s gave equal tails.
 inline constexpr Duration kPenaltyDecayTime = std::chrono::seconds(10);
 
-// What an empty pool adds to a pair's cost, so that of equally busy pairs the fullest gets a scan. Values up to 1 s
-// gave equal rates (journal/deep-pool.md).
-inline constexpr Duration kEmptyPoolCost = kReportInterval;
-
 // The weights of one sample above and below the estimated rate. The estimate doubles within a few samples, and falls
 // over about one scan's latency, so that a short stall does not lower it.
 inline constexpr double kRateIncreaseWeight = 0.25;
@@ -87,6 +83,9 @@ inline constexpr Duration kBufferedTime = std::chrono::seconds(1);
 inline constexpr double kRefillFraction = 0.5;
 // Triples may take this fraction of the bundles' memory in addition. Running scans evict them if they need it.
 inline constexpr double kTripleMemoryFraction = 0.5;
+// Bounds the time that a pair without dealers needs to fill its pool: about 30 s of a link of 1 Gbit/s, and 250
+// core-seconds. Both grow with a bundle's traffic.
+inline constexpr size_t kMaxPoolTransferBytes = 4'000'000'000;
 // A slower refill would gain nothing. A faster one fills a slow network's queues anyway, so it is not paced.
 inline constexpr double kMinPacedBytesPerSecond = 25e6;
 inline constexpr double kMaxPacedBytesPerSecond = 75e6;

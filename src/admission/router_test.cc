@@ -68,17 +68,17 @@ TEST_F(RouterTest, RoutesToTheLowestCostAndCountsItsOwnAttempts) {
   EXPECT_THAT(pair_ids_, ElementsAre(2, 2, 1, 2));
 }
 
-TEST_F(RouterTest, OfEquallyBusyPairsTheOneWithTheFullestPoolIsFirst) {
+TEST_F(RouterTest, AnEmptyPoolCostsAsMuchAsTheSpareBacklog) {
   loads_.assign(4, kIdleLoad);
-  loads_[0].pool_deficit = 0.5;
+  loads_[0].pool_deficit = 0.45;
   loads_[1].pool_deficit = 0.9;
   loads_[2].pool_deficit = 0.1;
   loads_[3].backlog = 150ms;
-  for (RequestKey key = 0; key < 4; ++key) {
+  for (RequestKey key = 0; key < 5; ++key) {
     add_request(key);
     route_after(1ms);
   }
-  EXPECT_THAT(pair_ids_, ElementsAre(2, 0, 1, 3));
+  EXPECT_THAT(pair_ids_, ElementsAre(2, 3, 2, 3, 0));
 }
 
 TEST_F(RouterTest, SpareCapacityGoesToUrgentThenLateLiveThenBackfill) {

@@ -16,7 +16,9 @@ class PrefetchSelector {
   static constexpr size_t kPeriodGroupCount = 512;
 
   // For the next group.
-  PrefetchLevel get_level() const { return (l2_vote_count_ >= 0) != is_trial() ? PrefetchLevel::kL2 : PrefetchLevel::kL1; }
+  PrefetchLevel get_level() const {
+    return (l2_vote_count_ >= 0) != is_trial() ? PrefetchLevel::kL2 : PrefetchLevel::kL1;
+  }
 
   // Follows each group.
   void record_duration(std::chrono::nanoseconds duration) {
