@@ -18,13 +18,24 @@ class RateController {
   double get_bytes_per_s() const { return bytes_per_s_; }
 
  private:
+  struct Delivery {
+    int64_t byte_count = 0;
+    Duration duration{};
+  };
+
+  // The highest mean rate of `sample_count` consecutive deliveries.
+  double get_peak_rate(size_t sample_count) const;
+  bool is_queue_long(double unacknowledged_bytes, Duration round_trip) const;
+
   double max_bytes_per_s_;
   double bytes_per_s_;
   double reduced_bytes_per_s_;
+  double recovery_time_s_;
   TimePoint reduction_time_;
   TimePoint sample_time_;
-  std::deque<TimePoint> congestion_times_;  // Of the recent congested samples since the last reduction.
-  std::deque<double> delivery_rates_;       // Of the last samples with traffic, however old.
+  std::deque<TimePoint> lossy_sample_times_;  // The recent ones since the last reduction.
+  std::deque<Delivery> deliveries_;           // Of the last samples with traffic, however old.
+  size_t long_queue_sample_count_ = 0;        // Consecutive ones.
 };
 
 }  // namespace twinfer::transport

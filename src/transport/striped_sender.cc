@@ -254,18 +254,20 @@ void StripedSender::update_loss(const PathCounters& increase) {
 
 StripedSender::Statistics StripedSender::update_paths(Duration keep_alive_interval) {
   const TimePoint now = loop_.get_time();
-  size_t unacknowledged_bytes = 0;
   for (Path& path : paths_) {
     if (path.connection == nullptr || path.connection->get_queued_byte_count() > 0) {
       continue;
     }
     if (path.state.unacknowledged_segment_count > 0) {
       read_state(path);
-      unacknowledged_bytes += path.state.unacknowledged_bytes;
     }
     if (now - path.send_time > (now < path.active_end_time ? kActiveKeepAliveInterval : keep_alive_interval)) {
       send_on_path(path, {}, {});
     }
+  }
+  size_t unacknowledged_bytes = 0;
+  for (const Path& path : paths_) {
+    unacknowledged_bytes += path.state.unacknowledged_bytes;
   }
   // The first connection has the most samples that are not delayed acknowledgements.
   const PathState& first_state = paths_.front().state;
