@@ -13,6 +13,7 @@ mechanism's formulas and rules.
 - [Where the fleet's time goes](where-the-fleets-time-goes.md)
 - [Where one pair's time goes](where-a-pairs-time-goes.md)
 - [Why a saturated pair's link and cores were both idle](link-idle-time.md)
+- [Why pools fell beside idle cores](falling-pools.md)
 - [Where a deep scan's and a restart's time goes](deep-latency.md)
 
 ## Without a dealer
@@ -42,6 +43,7 @@ mechanism's formulas and rules.
 - [Release 0.3.0's capacity on Zen 5](zen5-capacity.md)
 - [Carry networks and the price of an OT](carry-networks.md)
 - [OT generation: the distance to the roofline](ot-roofline.md)
+- [The LPN table's prefetches on Zen 4](prefetch-level.md)
 - [Restarts, row bands, and the search for bit widths](restart-and-bands.md)
 - [A saturated server's CPU time outside the OTs](server-profile.md)
 

@@ -1,6 +1,6 @@
 # A link slower than `link_rate_mbit_s` lost the pacing
 
-**Found by.** A developer (a model), in the simulator.
+**Found by.** A model, [in the simulator](../scheduling.md).
 
 **Symptom.** On a path of 250 Mbit/s with a queue of 300 ms and the default of 1,000, the round trip rose to 220 ms, and generation's frames delayed every flight.
 
