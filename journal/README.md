@@ -141,6 +141,7 @@ mechanism's formulas and rules.
 - [Outages, backlog and failover](outage-backlog.md)
 - [One order for late requests](deadline-order.md)
 - [Client routing and failover](client-routing.md)
+- [Large shares on slow links](large-shares.md)
 - [Link queues, CPU time and admission](link-queues-and-cpu.md)
 
 ## Gateway
