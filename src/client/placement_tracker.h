@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -38,12 +39,19 @@ class PlacementTracker {
     TimePoint use_time = TimePoint::min();
     size_t request_count = 0;
     std::set<PairId> overflow_pair_ids;  // For those requests.
+    std::optional<PairId> substitute_pair_id;
   };
 
   const Placement* find_placement(const model::ModelVersion& version) const;
   // The highest that a connected pair reports.
   Duration get_target(const model::ModelVersion& version) const;
-  // The pairs outside the placement, by descending affinity, that a request may use after `wait_time`.
+  // Whether its penalty takes the spare part of the slack. False without a report.
+  bool is_slow(PairId pair_id) const;
+  // The pairs outside the placement, by descending affinity.
+  std::vector<PairId> rank_other_pairs(const Placement& placement, const model::ModelVersion& version) const;
+  // The first of those that may serve, while all of the placement's pairs are slow.
+  std::optional<PairId> find_substitute_pair(const Placement& placement, const model::ModelVersion& version) const;
+  // The pairs outside the placement that a request may use after `wait_time`.
   std::set<PairId> list_overflow_pairs(const Placement& placement, const model::ModelVersion& version,
                                        Duration wait_time) const;
 

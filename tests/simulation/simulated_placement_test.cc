@@ -117,6 +117,11 @@ class PlacementTest : public SimulationTest {
     simulation_->run_for(15s);
   }
 
+  void set_peer_delay(size_t pair_id, Duration delay) {
+    simulation_->get_environment().internet.set_link_conditions(get_node(2 * pair_id).get_name(),
+                                                                get_node(2 * pair_id + 1).get_name(), {.delay = delay});
+  }
+
   void set_draining(size_t pair_id, bool is_draining) {
     for (ServerNode& node : simulation_->get_cluster().get_servers()) {
       node.config.node.cluster.pairs[pair_id].is_draining = is_draining;
@@ -267,6 +272,30 @@ TEST_F(PlacementTest, AnOverloadedModelSpreadsToFurtherPairs) {
     used_ids.insert(record.pair_id.value_or(0));
   }
   EXPECT_GE(used_ids.size(), list_placed_pairs(names_.back()).size() + 2);
+}
+
+TEST_F(PlacementTest, AModelWhosePairsAreAllSlowGetsOneMorePairUnlessTheFleetIsSlow) {
+  start_fleet(8);
+  const std::string& name = names_.back();
+  const PairIds placed_ids = list_placed_pairs(name);
+  for (const bool is_fleet_slow : {true, false}) {
+    restart_pairs();
+    run_scans(name, 3);
+    for (size_t id = 0; id < kPairCount; ++id) {
+      set_peer_delay(id, is_fleet_slow || placed_ids.contains(id) ? 120ms : scenario_.peer_link.delay);
+    }
+    std::vector<RequestRecord> records;
+    for (size_t index = 0; index < 4; ++index) {
+      simulation_->run_for(2s);
+      records = run_scans(name, 1);
+    }
+    EXPECT_EQ(list_pairs_with_weights(get_active_id(name), Party::kLeader).size(),
+              placed_ids.size() + (is_fleet_slow ? 0 : 1));
+    EXPECT_EQ(*records[0].response_time - records[0].submission_time > 3s, is_fleet_slow);
+    for (size_t id = 0; id < kPairCount; ++id) {
+      set_peer_delay(id, scenario_.peer_link.delay);
+    }
+  }
 }
 
 TEST_F(PlacementTest, ACutBetweenTheRegionsMovesNoModel) {
