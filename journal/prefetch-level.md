@@ -48,6 +48,16 @@ Prefetches into L2 had lost on [Zen 3](ot-roofline.md) and on [Zen 5](where-a-pa
 
 The levels give the same bits, so the two servers need no agreement. The kernels take a constant time, so the choice depends on no secret.
 
+## The change's own gain
+
+One saturated pair with 2 cores per server, AVX-512 and the 8 MiB table, on that Zen 4 at a load average of about 130. `6846efb1` alternated with a commit that has this change and no other of generation, in runs of 27 s.
+Other work took a varying part of the cores, so only the CPU times compare, and a window held only 5 to 17 scans.
+
+| | Core-s per server and scan | Scans/s |
+|---|---|---|
+| Before | 3.15, 3.53, 2.92 | 0.31, 0.39, 0.48 |
+| After | 1.68, 1.78, 1.83 | 0.52, 0.94, 0.83 |
+
 On separate Zen 5 machines the threads chose L1, and a scan took 0.93 core-s. **No Zen 3 or Intel processor has run the selector.**
 
 ## What failed

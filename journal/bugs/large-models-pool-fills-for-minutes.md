@@ -11,6 +11,9 @@ waits for a full pool before each scan, and printed nothing until its end. The t
 **Fix.** Without dealers, a version's pool holds at most 4 GB of generation traffic, and at least a study's bundles. That is about 30 s of a link of 1 Gbit/s, and also bounds the CPU time: ResNet-18 and ViT-S both
 generate about 15 MB per core-second on that machine. ViT-S gets at most 8 bundles, ViT-B 4, and neither has further triples. ResNet-18's pool is unchanged. `idle_scans.py` reports each stage.
 
+With the fix and 28,000 MiB, ViT-B's pool of 3 bundles and the triples of one more filled in 210 s, including its weight mask, and two scans gave exact results in 36.3 and 41.1 s. A scan with its refill took 2.3 GB and 96 core-s, and ViT-S's
+1.2 GB and 47 core-s. Other work took about half of the 6 cores in both runs, so **none of these times is an idle latency**.
+
 **Cost.** A model with over 28 MB of generation per scan has fewer triples for a long burst, and one with over 83 MB fewer bundles, whatever `pool_bundle_count` is.
 
 **Test.** `GenerationTrafficBoundsAPoolWithoutDealers`.
