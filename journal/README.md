@@ -128,6 +128,7 @@ mechanism's formulas and rules.
 - [The farther share as a seed](input-share-seed.md)
 - [The capacity model of `twinfer plan`](capacity-model.md)
 - [Placement of models on pairs](model-placement.md)
+- [Many models on a pair](many-models.md)
 - [Slow models beside fast ones](slow-models.md)
 - [A slow model's flood beside a fast one](preemptible-supply.md)
 - [Failures at the peak](failures-at-the-peak.md)
