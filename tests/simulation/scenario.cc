@@ -13,6 +13,8 @@ constexpr std::array<std::string_view, kFaultKindCount> kFaultNames = {
     "sync failure",     "disk stall",       "worker stall", "one-way partition", "server isolation",
     "connection reset", "dealer crash",     "dealer pause", "dealer partition",  "supply outage",
     "client pause",     "client partition", "overload",     "malformed client"};
+// What a configuration file gets at the default link rate.
+constexpr size_t kDefaultConnectionCount = 125;
 constexpr std::array kDiskLossNames = {"none", "unsynced writes", "old disk", "empty disk"};
 constexpr std::array kModelNames = {"tiny", "residual", "random", "large residual", "scaled ResNet-18"};
 
@@ -90,6 +92,9 @@ Scenario generate_scenario(uint64_t seed) {
   }
   scenario.server = generate_server_config(generator);
   scenario.server.pool_triple_count = seed / 2 % 3 * scenario.server.pool_bundle_count;
+  if (seed / 6 % 10 == 3) {  // Not drawn, so that each seed keeps its other values.
+    scenario.server.peer_connection_count = kDefaultConnectionCount;
+  }
   scenario.dealer_supply_bundles_per_s = generator.draw_element<double>({0, 0, 0, 10});
 
   scenario.peer_link = {.delay = generator.draw_element<Duration>({100us, 15ms, 15ms}),
