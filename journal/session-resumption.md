@@ -52,6 +52,6 @@ cut fails nothing, and a pause replaces nothing. Accepted attempts still fail af
 
 - **Secrets stay longer.** A silent partner's session was wiped after 5 s, and now after 5 minutes. That includes the shares of the scans that were running. They continue after a resumption, since the engine cannot
   cancel a scan on both servers, but their attempts have failed, and no output share is sent or counted. A connection that closes while the partner is heard, as at a crash, still ends the session at once.
-- **An attempt that is not yet accepted may wait** for the resumption or the end, because a refusal promises that nothing is computed. It is then refused, or accepted and failed at once, and its scan
-  runs on zeros. Its client sees a silent partner, and tries another pair.
+- **A refused attempt can still use a bundle**, if its proposal was in transit. A refusal promises that nothing is computed on the attempt, so its share is replaced by public values. The wire checkers
+  cannot see that and exempt these refusals, and `ScanOfARefusedAttemptDoesNotDependOnItsShares` covers them. The first version left such attempts unanswered, which [was wrong](bugs/resumption-answers-old-attempt.md).
 - **Unacknowledged messages** are outside the memory account, like the socket buffers that they duplicate. Above 1/32 of `memory_limit_mib` they are dropped, which only makes a resumption fail until the partner has them.

@@ -6,6 +6,6 @@
 
 **Cause.** The timeout failed only accepted attempts. One that was announced or proposed when the cut began was accepted after the resumption, on the checks of its arrival.
 
-**Fix.** Each attempt that arrived before a timeout fails at its acceptance, and its scan runs on zeros.
+**Fix.** A timeout refuses these attempts, as the session's end did, and overwrites their shares. A first fix failed them only at their acceptance, which left a client that could not reach the other server without the cause.
 
-**Test.** `ResumptionTest.LongCutAtAnyTimeEndsEachAttemptAndKeepsTheSession`.
+**Test.** `ResumptionTest.LongCutAtAnyTimeEndsEachAttemptAndKeepsTheSession` and `ScanOfARefusedAttemptDoesNotDependOnItsShares`.

@@ -30,15 +30,23 @@ RefusalCause get_implied_cause(ErrorCode code) {
 }  // namespace
 
 Attempt::~Attempt() {
+  if (!is_answered_) {
+    abort_attempt(make_error(ErrorCode::kUnavailable, "the session between the pair's servers ended"));
+  }
+}
+
+void Attempt::abort_attempt(const Error& error) {
   if (is_answered_) {
     return;
   }
-  const Error error = make_error(ErrorCode::kUnavailable, "the session between the pair's servers ended");
   if (acceptance_time_) {
     send_failure(error);
-  } else {
-    send_refusal(error);
+    return;
   }
+  send_refusal(error);
+  const auto* seeded = std::get_if<SeededShare>(&input_share_);
+  input_share_ = SeededShare{{}, seeded != nullptr ? seeded->element_count : std::get<RingArray>(input_share_).size()};
+  request_.share_checksum.reset();
 }
 
 void Attempt::send_refusal(const Error& error, Duration retry_delay) {

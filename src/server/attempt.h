@@ -60,7 +60,6 @@ class Attempt {
   const AttemptRequest& get_request() const { return request_; }
   bool is_abandoned() const { return client_->is_abandoned(); }
   bool take_upload_progress() { return client_->take_upload_progress(); }
-  bool is_accepted() const { return acceptance_time_.has_value(); }
   // Returns false if the attempt was already marked.
   bool mark_withdrawn() { return !std::exchange(is_withdrawn_, true); }
 
@@ -73,12 +72,14 @@ class Attempt {
   void record_evaluation(const pipeline::ScanPhases& phases) { evaluation_phases_ = phases; }
   // Returns the input share.
   RingArray send_acceptance();
-  // Requires the acceptance. No later answer is sent.
-  void send_failure(const Error& error);
+  // Sends a failure, or before the acceptance a refusal, and no later answer. A refused share is overwritten, so a scan
+  // that the partner still starts runs on public values instead.
+  void abort_attempt(const Error& error);
   // Sends a failure instead unless `is_output_intact` and the input share had its checksum.
   void send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact);
 
  private:
+  void send_failure(const Error& error);
   void report_phases(BundleId bundle_id) const;
   void send_update(wire::AttemptUpdate update, prometheus::Counter& counter, Buffer payload = {});
 

@@ -325,7 +325,10 @@ void WireChecker::check_attempt_update(ConnectionState& connection, const wire::
     }
     return;
   }
-  if (update.has_refused()) {
+  // After this refusal, a resumed session may run the attempt's scan without its share.
+  const bool is_aborted =
+      server.may_fail_attempts && update.refused().error().message().starts_with("the session is suspended");
+  if (update.has_refused() && !is_aborted) {
     server.refused_attempts.insert(*AttemptId::parse_bytes(attempt_id));
   }
   counters_.failed_attempt_count += update.has_failed() ? 1 : 0;

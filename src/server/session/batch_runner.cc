@@ -40,11 +40,6 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
     inputs.push_back({.input_share = scan.attempt->send_acceptance(),
                       .bundle = std::move(scan.bundle),
                       .range_key = derive_range_key(output_mask_key_, scan.bundle_id)});
-    // Its version may have been retired or restricted since the checks at its arrival.
-    if (scan.attempt->get_request().arrival_time <= failure_time_) {
-      scan.attempt->send_failure(failure_);
-      std::ranges::fill(inputs.back().input_share, 0);
-    }
   }
   auto send_outputs = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs,
                                                                                uint64_t checksum) mutable {
@@ -69,14 +64,10 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
   return engine_.start_batch(id, batch.priority, std::move(inputs), std::move(on_complete));
 }
 
-void BatchRunner::fail_attempts(TimePoint time, const Error& error) {
-  failure_time_ = time;
-  failure_ = error;
+void BatchRunner::abort_attempts(const Error& error) {
   for (const auto& [id, batch] : batches_) {
     for (const AdmittedScan& scan : batch.scans) {
-      if (scan.attempt->is_accepted()) {
-        scan.attempt->send_failure(error);
-      }
+      scan.attempt->abort_attempt(error);
     }
   }
 }

@@ -35,9 +35,8 @@ class BatchRunner {
   Status announce_batch(Batch batch);
   // Requires that the batch's record is committed. `on_finished` follows the output shares.
   Status start_batch(BatchId id, Task on_finished);
-  // Fails the accepted attempts, and each other one that arrived until `time` at its acceptance. Their scans still run,
-  // because the partner's do, but no output share follows.
-  void fail_attempts(TimePoint time, const Error& error);
+  // See Attempt::abort_attempt(). The scans still run, because the partner's do.
+  void abort_attempts(const Error& error);
 
   size_t get_scan_count() const { return scan_count_; }
 
@@ -48,8 +47,6 @@ class BatchRunner {
   const Seed& output_mask_key_;
   std::map<BatchId, Batch> batches_;
   size_t scan_count_ = 0;
-  TimePoint failure_time_ = TimePoint::min();  // The arguments of the last fail_attempts().
-  Error failure_{ErrorCode::kUnavailable, ""};
 };
 
 }  // namespace twinfer::server

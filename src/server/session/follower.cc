@@ -50,6 +50,12 @@ void Follower::submit_attempt(std::unique_ptr<Attempt> attempt) {
   attempts_.emplace(request.id, std::move(attempt));
 }
 
+void Follower::abort_attempts(const Error& error) {
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    attempt->abort_attempt(error);
+  }
+}
+
 Status Follower::handle_message(const wire::PeerMessage& message) {
   const BackgroundWiper::Scope wiper_scope(session_.server.wiper);
   switch (message.kind_case()) {

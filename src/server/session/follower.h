@@ -13,6 +13,7 @@ class Follower final : public SessionRole {
   ~Follower() override;
 
   void submit_attempt(std::unique_ptr<Attempt> attempt) override;
+  void abort_attempts(const Error& error) override;
   Status handle_message(const wire::PeerMessage& message) override;
   Status update_state(const Status& readiness, bool can_refill_pool) override;
   void report_load(wire::LoadReport& report) const override;

@@ -73,19 +73,44 @@ TEST_P(ResumptionTest, LongCutAtAnyTimeEndsEachAttemptAndKeepsTheSession) {
     const AttemptHistory& history = hospital_->get_history(submit_scan());
     run_for(delay);
     cut_link(5100ms);
-    const TimePoint end_time = harness_->get_loop().get_time();
     for (const AttemptHistory::Answer& answer : history.answers) {
-      EXPECT_TRUE(!answer.is_accepted || answer.final_update_count == 1);
+      EXPECT_EQ(answer.final_update_count, 1) << to_seconds(delay);
       failure_count += answer.final_update.has_failed() ? 1 : 0;
-    }
-    ASSERT_TRUE(hospital_->wait_for_answers(2s));
-    for (const AttemptHistory::Answer& answer : history.answers) {
-      EXPECT_FALSE(answer.final_update.has_output() && answer.time >= end_time) << to_seconds(delay);
     }
     expect_service_in_session(1);
     EXPECT_EQ(harness_->get_server(Party::kLeader).report_load().running_scan_count(), 0);
   }
   EXPECT_GT(failure_count, 10);
+}
+
+// The two runs differ only in the scan, so their frames differ unless both of its shares are overwritten.
+TEST_P(ResumptionTest, ScanOfARefusedAttemptDoesNotDependOnItsShares) {
+  const auto record_scan_payloads = [this](uint64_t input_seed) {
+    start_filled_pair();
+    harness_->get_process(Party::kLeader).ledger_disk.set_paused(true);
+    const AttemptId attempt_id =
+        hospital_->submit_scan(version_id_, model::testing::generate_input(model_.manifest.program, input_seed));
+    run_for(50ms);
+    set_cut(true);
+    harness_->get_process(Party::kLeader).ledger_disk.set_paused(false);
+    std::string payloads;
+    harness_->get_internet().set_message_observer([&](const auto&, const auto&, const transport::Message& message) {
+      const auto header = pipeline::parse_frame_header(model::view_as_bytes(message.header));
+      if (header.is_ok() && std::holds_alternative<pipeline::ScanId>(header->flow)) {
+        payloads += model::view_as_text(message.payload);
+      }
+    });
+    cut_link(6s);
+    run_for(2s);
+    harness_->get_internet().set_message_observer(nullptr);
+    for (const Party party : {Party::kLeader, Party::kFollower}) {
+      EXPECT_THAT(get_refusal(attempt_id, party).error().message(), ::testing::StartsWith("the session is suspended"));
+    }
+    return payloads;
+  };
+  const std::string payloads = record_scan_payloads(1);
+  EXPECT_FALSE(payloads.empty());
+  EXPECT_TRUE(payloads == record_scan_payloads(2));
 }
 
 TEST_P(ResumptionTest, ShortCutsFailNoAcceptedAttemptAlthoughTheConnectionsStaySilent) {

@@ -119,7 +119,9 @@ void Session::handle_timeout(const Error& reason) {
   }
   has_timed_out_ = true;
   link_.handle_timeout(reason);
-  batch_runner_.fail_attempts(server_.loop.get_time(), reason);
+  const Error error = add_context(reason, "the session is suspended");
+  batch_runner_.abort_attempts(error);
+  role_->abort_attempts(error);
 }
 
 // An alert counts the sessions, and must also see a link that times out repeatedly.

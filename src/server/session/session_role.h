@@ -39,6 +39,8 @@ class SessionRole {
 
   // Requires that the pair is ready, and that the attempt's share has the size of its version's input.
   virtual void submit_attempt(std::unique_ptr<Attempt> attempt) = 0;
+  // Calls Attempt::abort_attempt() for the attempts that an unready pair does not refuse.
+  virtual void abort_attempts(const Error& /*error*/) {}
   // An error from these two ends the session.
   virtual Status handle_message(const wire::PeerMessage& message) = 0;
   // Runs after every event, and periodically. `readiness` says whether the pair may admit scans. If it may not,

@@ -185,7 +185,12 @@ class Checker:
         """Only scans with a whole bundle of their own session are admitted, and refused ones are not computed."""
         find_incomplete_bundles = self.find_ungenerated_bundles if self.events["job"] else self.find_undelivered_bundles
         yield from find_incomplete_bundles()
-        refusals = {(event["sender"], event["attempt"]) for event in self.events["refused"]}
+        # A resumed session may run the scan of an attempt that its suspension refused, without that attempt's share.
+        refusals = {
+            (event["sender"], event["attempt"])
+            for event in self.events["refused"]
+            if not event["error"].startswith("the session is suspended")
+        }
         for flow in self.events["flow"]:
             scan = self.proposed_flows.get((flow["session"], flow["flow"]), {})
             if (flow["sender"], scan.get("attempt")) in refusals:
