@@ -48,6 +48,25 @@ cut fails nothing, and a pause replaces nothing. Accepted attempts still fail af
 | The partner is of release 0.3 | Its hello lacks `can_resume_session`. Nothing is kept or acknowledged, and silence ends the session |
 | A process is restored from a memory snapshot | It [exits before any write](bugs/memory-snapshot-repeats-secrets.md) if its hypervisor reports that, and is otherwise still excluded. An honest partner's counts expose a snapshot that is older than a message that it has received. Two snapshots from the same cut do resume, and only the ledgers, unless they were restored too, then refuse the second use |
 
+## Measurements
+
+`run_scenario.py region_cut --pairs 1 --failure-s 20 --duration-s 170` with ResNet-18, 4 cores per server, on 32 Zen 4 cores that builds and tests shared at a load average of 60 to 300. The pair then served only
+1.0 to 1.5 scans/s, and its median was 2.7 s or more even before the cut. **So these runs compare the builds, and do not decide the goals.** Each row is one run, in this order, and every result was exact. All precede the
+deadline order of late requests. The last run's counterpart got no cores.
+
+| Build | Scans/s; seed | Median before the cut, s | Bundles at its end | First result, s | Backlog gone, s | New scans from 15 s on: p50; p99, s |
+|---|---|---|---|---|---|---|
+| Resumption | 1.4, overloaded; 1 | 3.71 | 27 | 4.0 | Never: 8 of 118 expired | 17.0; 200 |
+| 3829d192 | 1.4, overloaded; 1 | 4.66 | 0 | 9.4 | 198 | 144; 189 |
+| Resumption | 1.4, overloaded; 1 | 2.75 | 36 | 3.0 | 180 | 10.7; 164 |
+| Resumption | 0.78; 1 | 2.72 | 43 | 3.1 | 87 | 3.07; 14.5 |
+| 3829d192 | 0.78; 1 | 2.68 | 0 | 8.5 | 110 | 2.77; 15.9 |
+| Resumption | 0.78; 2 | 2.82 | 42 | 3.3 | 84 | 3.07; 14.1 |
+
+The first result no longer waits for the OT bootstrap, the weight mask, its digests and a bundle. What remains is about one scan's latency, and by arithmetic up to 0.5 s for the next dial, 0.4 s for four rounds of data
+connections, and the client's own reconnection. These were not timed apart. We expected the backlog to empty the pool at once, but the pool fell by only 0.3 to 0.4 bundles/s: with so little slack, spare capacity
+limited the drain. Half of the new scans were late, as a third or more were before the cut. The CPU time of keeping and acknowledging messages was not measured.
+
 ## Cost
 
 - **Secrets stay longer.** A silent partner's session was wiped after 5 s, and now after 5 minutes. That includes the shares of the scans that were running. They continue after a resumption, since the engine cannot
@@ -55,3 +74,6 @@ cut fails nothing, and a pause replaces nothing. Accepted attempts still fail af
 - **A refused attempt can still use a bundle**, if its proposal was in transit. A refusal promises that nothing is computed on the attempt, so its share is replaced by public values. The wire checkers
   cannot see that and exempt these refusals, and `ScanOfARefusedAttemptDoesNotDependOnItsShares` covers them. The first version left such attempts unanswered, which [was wrong](bugs/resumption-answers-old-attempt.md).
 - **Unacknowledged messages** are outside the memory account, like the socket buffers that they duplicate. Above 1/32 of `memory_limit_mib` they are dropped, which only makes a resumption fail until the partner has them.
+- **A draining follower takes no resumption.** If its drain begins during a cut of over 1.25 s, the leader may give up connections that would have recovered, and accepted attempts then fail.
+
+The [independent review](tail-single-use-review.md) has further objections.
