@@ -80,7 +80,7 @@ ResNet-18's first result. Each row lacks only its change, and the rows alternate
 - The pool fills early only with more than 32 connections, which is 264 Mbit/s or more. With fewer, the gain would be only the bootstrap's 0.2 s. A first version did it always, and two simulator tests each had one
   late scan long after the session's start. Both depend on their seed: over 16 seeds, `LiveScansWithAPoolOfTwo...` failed in 3 without any change and in 2 with it, and `FloodOfALimitedSupply...` in 0 and 1.
   The first one's failures are an open weakness of the scheduling. The random scenarios have at most 4 connections, so only `EarlyRefillTest` crashes servers in that phase. Once, 300 scenarios
-  ran with 33 to 125 connections, and had no violation. [The condition has since been removed](bugs/early-refill-is-not-simulated.md).
+  ran with 33 to 125 connections, and had no violation. [A tenth of them now have 125](bugs/early-refill-is-not-simulated.md).
 
 The next steps would be the 0.8 s before the session, and DenseNet's 0.6 s for its load and tile graphs.
 

@@ -6,6 +6,9 @@
 
 **Cause.** The condition was added when two tests that depend on their seed failed without it.
 
-**Fix.** The condition is gone, and a tenth of the seeds have 125 connections.
+**Fix.** A tenth of the seeds have 125 connections.
+
+**Still open.** The condition remains. Without it (the commit "Fill the pool before readiness with any number of connections"), 2,000 seeds had no violation, but two load tests failed on one seed each.
+`FastLinkIsUsedFromAColdStartWithScaledMemory` had a p99 of 3.10 s instead of 2.95, against its limit of 3. In `FailoversTakeAtMostFiveSeconds`, no retried scan took the 2 s that show a failover. The first was not examined.
 
 **Test.** `simulation_seeds`.

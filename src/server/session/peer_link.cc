@@ -123,6 +123,8 @@ bool PeerLink::has_all_connections() const {
   return std::ranges::all_of(data_connections_, [](const DataConnection& data) { return data.connection != nullptr; });
 }
 
+bool PeerLink::needs_several_dial_rounds() const { return data_connections_.size() > kMaxConcurrentDialCount; }
+
 void PeerLink::send_control_message(const wire::PeerMessage& message) {
   if (control_connection_ == nullptr) {
     return;

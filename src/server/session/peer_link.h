@@ -40,6 +40,7 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   // Follower only. Takes `connection` as the control connection, and answers on it, unless it fails.
   Status handle_resumption(const wire::PeerResumption& request, std::unique_ptr<PeerConnection>& connection);
   bool has_all_connections() const;
+  bool needs_several_dial_rounds() const;
   // Requires open connections.
   int get_protocol_version() const { return control_connection_->get_transport().get_protocol_version(); }
 

@@ -210,9 +210,10 @@ Status Session::check_own_readiness() const {
                                      : make_error(ErrorCode::kUnavailable, "the session is starting");
 }
 
+bool Session::can_refill_early() const { return link_.needs_several_dial_rounds() && check_own_health().is_ok(); }
+
 bool Session::can_refill_pool() const {
-  return check_own_health().is_ok() &&
-         (partner_heartbeat_->unready_reason().empty() || partner_heartbeat_->is_connecting());
+  return can_refill_early() && (partner_heartbeat_->unready_reason().empty() || partner_heartbeat_->is_connecting());
 }
 
 Status Session::check_readiness() const {
@@ -331,7 +332,7 @@ void Session::send_heartbeat() {
   wire::PeerHeartbeat& heartbeat = *message.mutable_heartbeat();
   if (const Status readiness = check_own_readiness(); !readiness.is_ok()) {
     heartbeat.set_unready_reason(readiness.get_error().message);
-    heartbeat.set_is_connecting(check_own_health().is_ok());
+    heartbeat.set_is_connecting(can_refill_early());
   }
   heartbeat.set_is_draining(is_draining_);
   heartbeat.set_is_drained(is_drained());

@@ -52,7 +52,8 @@ class Session {
   // All of check_own_readiness() but the data connections and the source.
   Status check_own_health() const;
   Status check_own_readiness() const;
-  // Whether both servers let the pool fill, which they do while data connections or the first OTs are still missing.
+  // Whether this server, and whether both, let the pool fill during the several rounds of dials before readiness.
+  bool can_refill_early() const;
   bool can_refill_pool() const;
   bool is_partner_silent() const { return link_.is_partner_silent(); }
   bool is_drained() const;
