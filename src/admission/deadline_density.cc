@@ -87,6 +87,13 @@ YieldDecision DeadlineMonitor::decide_yielding(const LateRequestsByHospital& lat
   if (!decision.is_pair_overloaded) {
     check_densities(late_requests, scans_per_s, load.target, decision);
   }
+  // A flood's due requests take no token from another hospital's backlog.
+  if (std::ranges::any_of(late_requests, [&](const auto& entry) {
+        return !decision.flooding_hospitals.contains(entry.first) &&
+               count_late_scans(entry.second, Duration::max(), load.target) > 0;
+      })) {
+    decision.overloaded_hospitals = decision.flooding_hospitals;
+  }
   return decision;
 }
 

@@ -176,13 +176,17 @@ class OutageDuringFloodTest : public SimulationTest {
       max_fraction = std::max(
           max_fraction, static_cast<double>(std::ranges::count_if(scans, is_late)) / static_cast<double>(scans.size()));
     }
+    fmt::print("late: {:.1f}%\n", 100 * max_fraction);
     return max_fraction;
   }
 };
 
 TEST_F(OutageDuringFloodTest, OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlood) {
-  // With a short deadline, new scans first yield to their backlog for 60 s.
   EXPECT_LE(measure_late_fraction(30s, 105s), 1.0 / 3);
+}
+
+TEST_F(OutageDuringFloodTest, FloodYieldsToOtherHospitalsBacklogsBeforeTheirNewScansDo) {
+  EXPECT_LE(measure_late_fraction(30s, 45s), 0.15);
 }
 
 TEST_F(OutageDuringFloodTest, FloodOfALimitedSupplyMakesNoOtherScanLate) {
@@ -567,7 +571,9 @@ TEST_F(SimulationTest, SeedsWithLittleMemoryServeTheSecondVersion) {
 }
 
 TEST_F(SimulationTest, ModelIsServedBesideAFloodWithOneRunningScan) {
-  EXPECT_EQ(run_scenario(generate_scenario(10393)).violation.value_or(""), "");
+  Scenario scenario = generate_scenario(10393);
+  scenario.seed += scenario_.seed;
+  EXPECT_EQ(run_scenario(scenario).violation.value_or(""), "");
 }
 
 // The small model has a bundle whenever a claim can start, and loses it before its client's next attempt.
