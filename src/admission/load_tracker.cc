@@ -90,12 +90,18 @@ Duration LoadTracker::get_lag_penalty(TimePoint now) const {
                       std::exp(-to_seconds(now - penalty_.time) / to_seconds(kPenaltyDecayTime)));
 }
 
+void LoadTracker::set_token_rate(TimePoint now) {
+  for (TokenBuckets& tokens : tokens_) {
+    tokens.set_rate(bytes_per_s_, now);
+  }
+}
+
 void LoadTracker::start_scan(ScanKey key, const ScanCost& cost, TimePoint now) {
   if (!profiles_.contains(cost.version_id)) {
     bytes_per_s_ = std::max(bytes_per_s_, get_initial_rate(cost));
-    tokens_.set_rate(bytes_per_s_, now);
+    set_token_rate(now);
   }
-  tokens_.record_start(cost.online_bytes + cost.supply_bytes, now);
+  tokens_[cost.is_slower].record_start(cost.online_bytes + cost.supply_bytes, now);
   if (scans_.empty()) {
     update_time_ = now;
   }
@@ -178,7 +184,7 @@ void LoadTracker::update_scans(const std::function<ScanProgress(ScanKey)>& get_p
   // A pair without any progress may have stopped, and record_interruption() then discards the sample.
   if (sample_.duration >= kReportInterval && sample_.byte_count > 0) {
     update_rate();
-    tokens_.set_rate(bytes_per_s_, now);
+    set_token_rate(now);
   }
 }
 
@@ -222,7 +228,9 @@ void LoadTracker::record_interruption() {
   penalty_ = confirmed_penalty_;
   // The last complete sample may include the start of the interruption.
   bytes_per_s_ = std::max(bytes_per_s_, confirmed_bytes_per_s_);
-  tokens_.correct_rate(bytes_per_s_);
+  for (TokenBuckets& tokens : tokens_) {
+    tokens.correct_rate(bytes_per_s_);
+  }
 }
 
 }  // namespace twinfer::admission

@@ -26,6 +26,7 @@ struct ScanCost {
   // See server/latency_target.h. Zero stands for the tracker's `latency_target`.
   Duration planned_target{};
   Duration planned_latency{};
+  bool is_slower = false;  // The pair serves a model with a much lower target.
 };
 
 // Both from 0 to 1.
@@ -37,12 +38,15 @@ struct ScanProgress {
 class LoadTracker {
  public:
   LoadTracker(Duration latency_target, double link_bytes_per_s)
-      : latency_target_(latency_target), link_bytes_per_s_(link_bytes_per_s), tokens_(latency_target) {}
+      : latency_target_(latency_target),
+        link_bytes_per_s_(link_bytes_per_s),
+        tokens_{TokenBuckets(latency_target), TokenBuckets(latency_target)} {}
 
   // Without the slots and the tokens.
   PairLoad get_load(const ScanCost& cost, TimePoint now) const;
-  uint32_t count_tokens(const std::string& hospital_name, TimePoint now) const {
-    return tokens_.count_tokens(hospital_name, now);
+  // Those for the slower models, or for the others.
+  uint32_t count_tokens(const std::string& hospital_name, TimePoint now, bool is_slower = false) const {
+    return tokens_[is_slower].count_tokens(hospital_name, now);
   }
   // The order of scans on the link and the workers. Within a version the oldest is first. A model with a higher target
   // yields also once it is overdue, so that its remaining bytes do not all go before a faster model's scans.
@@ -57,7 +61,8 @@ class LoadTracker {
 
   void record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
                        const ScanCost& cost, TimePoint now) {
-    tokens_.record_decision(hospital_name, attempt, decision, cost.online_bytes + cost.supply_bytes, now);
+    tokens_[cost.is_slower].record_decision(hospital_name, attempt, decision, cost.online_bytes + cost.supply_bytes,
+                                            now);
   }
   // See DelayEstimator::record_ping(). Without any call, only the scans' lag shows that the pair has become slower.
   void record_ping(TimePoint now) { delay_estimator_.record_ping(now); }
@@ -131,12 +136,15 @@ class LoadTracker {
   // Returns the delay that the backlog at its start does not explain.
   Duration update_lag(Scan& scan, const Profile& idle_times, TimePoint now) const;
   void update_rate();
+  void set_token_rate(TimePoint now);
 
   Duration latency_target_;
   double link_bytes_per_s_;  // As configured; 0 is unlimited.
   std::map<ModelVersionId, IdleProfile> profiles_;
   std::map<ScanKey, Scan> scans_;
-  TokenBuckets tokens_;
+  // By ScanCost::is_slower. In a shortage of bundles, each kind of token then returns only with its own models'
+  // admissions.
+  std::array<TokenBuckets, 2> tokens_;
   double bytes_per_s_ = 0;  // Zero before the first scan.
   RateSample sample_;
   TimePoint update_time_;

@@ -506,7 +506,7 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
   wire::ClientResponse response;
   wire::LoadReport& own_report = *response.mutable_load() = report;
   const std::string& hospital_name = client.connection->get_peer().organisation;
-  own_report.set_token_count(callbacks_.count_tokens(hospital_name));
+  callbacks_.report_tokens(hospital_name, own_report);
   for (wire::VersionLoad& version : *own_report.mutable_versions()) {
     const admission::YieldDecision& yield_decision = offers_[version.version_id()].yield_decision;
     version.set_must_yield(yield_decision.must_yield(hospital_name));

@@ -28,7 +28,7 @@ class ClientService {
   struct Callbacks {
     Callback<void(std::unique_ptr<Attempt>)> on_attempt;
     Callback<wire::LoadReport()> report_load;
-    Callback<uint32_t(const std::string& hospital_name)> count_tokens;
+    Callback<void(const std::string& hospital_name, wire::LoadReport&)> report_tokens;
     Callback<void(const admission::Demands&)> on_demands;
     std::function<SupplyState(ModelVersionId)> get_supply_state;
   };

@@ -95,22 +95,25 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
           resources.loop, resources.usage_executor, resources.random, resources.usage_store, config_.location.party,
           usage::compute_pair_id(config_.node.cluster.pairs.at(config_.location.pair_index).servers[0].identity.name,
                                  config_.node.cluster.pairs.at(config_.location.pair_index).servers[1].identity.name)),
-      client_service_(
-          context_, usage_recorder_,
-          {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
-           .report_load = [this] { return report_load(); },
-           .count_tokens =
-               [this](const std::string& name) { return session_ == nullptr ? 0 : session_->count_tokens(name); },
-           .on_demands =
-               [this](const admission::Demands& demands) {
-                 if (session_ != nullptr) {
-                   session_->record_waiting_requests(demands);
-                 }
-               },
-           .get_supply_state =
-               [this](ModelVersionId version_id) {
-                 return session_ == nullptr ? SupplyState() : session_->get_supply_state(version_id);
-               }}) {
+      client_service_(context_, usage_recorder_,
+                      {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
+                       .report_load = [this] { return report_load(); },
+                       .report_tokens =
+                           [this](const std::string& name, wire::LoadReport& report) {
+                             if (session_ != nullptr) {
+                               session_->report_tokens(name, report);
+                             }
+                           },
+                       .on_demands =
+                           [this](const admission::Demands& demands) {
+                             if (session_ != nullptr) {
+                               session_->record_waiting_requests(demands);
+                             }
+                           },
+                       .get_supply_state =
+                           [this](ModelVersionId version_id) {
+                             return session_ == nullptr ? SupplyState() : session_->get_supply_state(version_id);
+                           }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
   placement_.set_session_memory(context_.get_session_memory_bytes());
   catalog_.add_change_listener([this] { placement_.update_assignment(); });

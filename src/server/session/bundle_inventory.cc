@@ -46,6 +46,11 @@ bool is_served(const SessionVersion& version) {
   return version.pool != nullptr && (version.demand.is_active() || version.demand.has_live_requests());
 }
 
+// Of a slower model. One bundle of a full pool is always spare.
+size_t get_live_reserve_count(size_t full_count) {
+  return std::min<size_t>(admission::kStudyScanCount, std::max<size_t>(full_count, 1) - 1);
+}
+
 // A slower model's order or scan may occupy the supply for seconds, which only a nearly full pool outlasts.
 bool is_refilling(const SessionVersion& version) {
   return version.demand.has_live_requests() && version.pool->get_oldest_order_time() != TimePoint::max() &&
@@ -253,6 +258,12 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
   const size_t planned_bytes =
       update_group_plans(running_bundle_bytes, /*is_slower=*/false, max_bytes - std::min(study_bytes, max_study_bytes));
   update_group_plans(running_bundle_bytes, /*is_slower=*/true, max_bytes - std::min(max_bytes, planned_bytes));
+  is_slower_reserve_short_ = std::ranges::any_of(versions_, [](const auto& entry) {
+    const SessionVersion& version = entry.second;
+    return version.pool != nullptr && version.pool->is_preemptible() && version.demand.has_live_requests() &&
+           version.pool->get_oldest_order_time() != TimePoint::max() &&
+           version.pool->get_opened_count() < get_live_reserve_count(version.plan.target_slot_count);
+  });
 }
 
 size_t BundleInventory::update_group_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes, bool is_slower,
@@ -348,7 +359,7 @@ size_t BundleInventory::count_reserved_bundles(ModelVersionId version_id) const 
       version.has_running_scan() || version.pool->get_oldest_order_time() != TimePoint::max() ||
       (version.pool->get_slot_count() < version.plan.target_slot_count && must_yield_supply(version));
   const size_t full_count = is_growing ? version.plan.target_slot_count : version.pool->get_slot_count();
-  return std::min<size_t>(admission::kStudyScanCount, std::max<size_t>(full_count, 1) - 1);
+  return get_live_reserve_count(full_count);
 }
 
 size_t BundleInventory::get_scan_memory_bytes(ModelVersionId version_id) const {
@@ -377,6 +388,13 @@ bool BundleInventory::must_yield_supply(const SessionVersion& version, const Ses
 
 bool BundleInventory::must_yield_supply(const SessionVersion& version) const {
   return std::ranges::any_of(versions_, [&](const auto& entry) { return must_yield_supply(version, entry.second); });
+}
+
+bool BundleInventory::can_lend_supply(const SessionVersion& version) const {
+  const auto min_count = std::max<size_t>(
+      static_cast<size_t>(admission::kRefillFraction * static_cast<double>(version.plan.target_slot_count)),
+      admission::kBacklogReserveCount);
+  return is_slower_reserve_short_ && !has_faster_version(version) && version.pool->get_slot_count() > min_count;
 }
 
 size_t BundleInventory::count_starting_bytes(const SessionVersion& version) const {
@@ -420,7 +438,7 @@ bool BundleInventory::must_defer_order(const SessionVersion& version) const {
                                                   admission::kBufferedTime);
   const size_t reserve_count =
       admission::kStudyScanCount - std::min<size_t>(admission::kStudyScanCount, turnover_count);
-  if (pool.has_running_scan() && pool.get_slot_count() > fitting_count + reserve_count) {
+  if ((pool.has_running_scan() && pool.get_slot_count() > fitting_count + reserve_count) || can_lend_supply(version)) {
     return true;
   }
   if (!has_faster_version(version) && !version.demand.has_only_backfill()) {
@@ -483,6 +501,9 @@ Status BundleInventory::order_bundles() {
 
 // Triples get only the supply and the memory that no scan will need soon.
 Status BundleInventory::order_triples() {
+  if (is_slower_reserve_short_) {
+    return {};
+  }
   size_t open_count = 0;
   std::vector<SessionVersion*> candidates;
   for (auto& [version_id, version] : versions_) {

@@ -38,6 +38,8 @@ class BundleInventory {
   size_t get_available_bytes(ModelVersionId version_id) const { return arbiter_.get_available_bytes(version_id); }
   // The same, less what a loaded version's further scans must leave to faster models.
   size_t get_scan_memory_bytes(ModelVersionId version_id) const;
+  // Requires a loaded version.
+  bool is_slower(ModelVersionId version_id) const { return has_faster_version(versions_.at(version_id)); }
   // The ready bundles of a loaded version that bulk scans must leave, because it is slower than another.
   size_t count_reserved_bundles(ModelVersionId version_id) const;
   // Those that are loaded, or that clients wait for.
@@ -66,6 +68,8 @@ class BundleInventory {
   size_t get_faster_reserve_bytes(const SessionVersion& version) const;
   bool must_yield_supply(const SessionVersion& version, const SessionVersion& other) const;
   bool must_yield_supply(const SessionVersion& version) const;
+  // Whether a loaded version's pool can wait while a slower model replaces the bundles that live scans have taken.
+  bool can_lend_supply(const SessionVersion& version) const;
   // 0 unless the version is preparing its first bundle.
   size_t count_starting_bytes(const SessionVersion& version) const;
   // Of the `candidates`, in their order.
@@ -85,6 +89,7 @@ class BundleInventory {
   double consumed_bundles_per_s_ = 0;
   // As of the last refill_pool(), so that no version's query visits all others.
   std::optional<Duration> min_served_target_;
+  bool is_slower_reserve_short_ = false;
   bool is_any_pool_busy_ = false;
   TimePoint next_refill_time_;  // Any demand resets it.
 };

@@ -17,7 +17,6 @@ class Follower final : public SessionRole {
   Status handle_message(const wire::PeerMessage& message) override;
   Status update_state(const Status& readiness, bool can_refill_pool) override;
   void report_load(wire::LoadReport& report) const override;
-  uint32_t count_tokens(const std::string& /*hospital_name*/) const override { return 0; }
   void extend_heartbeat(wire::PeerHeartbeat& heartbeat) const override;
 
  private:

@@ -116,9 +116,16 @@ admission::ScanCost Leader::get_cost(const VersionPool& pool) const {
   const size_t supply_bytes =
       (session_.server.has_dealers() ? 0 : model.cost.bundle_transfer_bytes) +
       (cost.weight_mask_bytes + model.cost.mask_peer_bytes) / session_.server.config.scans_per_weight_mask;
-  return {model.served->version->id, static_cast<double>(cost.peer_bytes), static_cast<double>(supply_bytes),
+  return {model.served->version->id,
+          static_cast<double>(cost.peer_bytes),
+          static_cast<double>(supply_bytes),
           get_planned_target(session_.server.config, *model.served),
-          get_planned_latency(session_.server.config, *model.served)};
+          get_planned_latency(session_.server.config, *model.served),
+          inventory_.is_slower(model.served->version->id)};
+}
+
+bool Leader::is_slower(ModelVersionId version_id) const {
+  return inventory_.find_pool(version_id) != nullptr && inventory_.is_slower(version_id);
 }
 
 admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
@@ -187,7 +194,7 @@ bool Leader::check_admission(AttemptId attempt_id) {
     return false;
   }
   admission::PairLoad load = get_load(request.version_id);
-  load.token_count = count_tokens(request.hospital_name);
+  load.token_count = tracker_.count_tokens(request.hospital_name, get_time(), is_slower(request.version_id));
   const Decision decision = admission::decide_admission(load, request.attempt_class);
   inventory_.record_demand(request.version_id, request.attempt_class,
                            decision == Decision::kNoBundle || decision == Decision::kNoMemory);
@@ -264,6 +271,20 @@ void Leader::finish_batch(BatchId batch_id) {
   }
   inventory_.find_pool(batch.version_id)->finish_scans(batch.weight_mask_id, batch.scans.size());
   session_.request_update();
+}
+
+// A report has one token count, so a slower version shows only the slots that its own tokens would give.
+void Leader::report_tokens(const std::string& hospital_name, wire::LoadReport& report) const {
+  report.set_token_count(tracker_.count_tokens(hospital_name, get_time()));
+  const uint32_t slower_count = tracker_.count_tokens(hospital_name, get_time(), /*is_slower=*/true);
+  if (slower_count >= report.token_count()) {
+    return;
+  }
+  for (wire::VersionLoad& version : *report.mutable_versions()) {
+    if (is_slower(*ModelVersionId::parse_bytes(version.version_id()))) {
+      version.set_slot_count(std::min(version.slot_count(), std::max(version.spare_slot_count(), slower_count)));
+    }
+  }
 }
 
 void Leader::report_load(wire::LoadReport& report) const {

@@ -18,9 +18,7 @@ class Leader final : public SessionRole {
   Status handle_message(const wire::PeerMessage& message) override;
   Status update_state(const Status& readiness, bool can_refill_pool) override;
   void report_load(wire::LoadReport& report) const override;
-  uint32_t count_tokens(const std::string& hospital_name) const override {
-    return tracker_.count_tokens(hospital_name, get_time());
-  }
+  void report_tokens(const std::string& hospital_name, wire::LoadReport& report) const override;
   bool prepare_activation(ModelVersionId version_id) override { return inventory_.prepare_activation(version_id); }
   bool has_consumed_bundle(ModelVersionId version_id) const override {
     return inventory_.has_consumed_bundle(version_id);
@@ -54,6 +52,7 @@ class Leader final : public SessionRole {
   std::map<ModelVersionId, size_t> count_running_bundle_bytes() const;
 
   admission::ScanCost get_cost(const VersionPool& pool) const;
+  bool is_slower(ModelVersionId version_id) const;
   // Without tokens. A version that is not loaded has no slot.
   admission::PairLoad get_load(ModelVersionId version_id) const;
   Status admit_attempts();

@@ -34,7 +34,9 @@ class Session {
   bool abandon_preparation(ModelVersionId version_id) { return role_->abandon_preparation(version_id); }
   void record_waiting_requests(const admission::Demands& demands) { role_->record_waiting_requests(demands); }
   SupplyState get_supply_state(ModelVersionId version_id) const { return role_->get_supply_state(version_id); }
-  uint32_t count_tokens(const std::string& hospital_name) const { return role_->count_tokens(hospital_name); }
+  void report_tokens(const std::string& hospital_name, wire::LoadReport& report) const {
+    role_->report_tokens(hospital_name, report);
+  }
   size_t get_buffered_bytes() const { return engine_.get_counters().buffered_bytes; }
 
   // Stops admission on both servers, and ends the session once neither has a running scan.

@@ -49,7 +49,8 @@ class SessionRole {
 
   // Fills in everything but the readiness, the running scans and the tokens. Lists the running attempts of all clients.
   virtual void report_load(wire::LoadReport& report) const = 0;
-  virtual uint32_t count_tokens(const std::string& hospital_name) const = 0;
+  // Adapts a recent result of report_load() to one hospital's tokens.
+  virtual void report_tokens(const std::string& /*hospital_name*/, wire::LoadReport& /*report*/) const {}
   // See BundleInventory::prepare_activation().
   virtual bool prepare_activation(ModelVersionId /*version_id*/) { return true; }
   virtual bool has_consumed_bundle(ModelVersionId /*version_id*/) const { return false; }
