@@ -260,9 +260,13 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
   update_group_plans(running_bundle_bytes, /*is_slower=*/true, max_bytes - std::min(max_bytes, planned_bytes));
   is_slower_reserve_short_ = std::ranges::any_of(versions_, [](const auto& entry) {
     const SessionVersion& version = entry.second;
-    return version.pool != nullptr && version.pool->is_preemptible() && version.demand.has_live_requests() &&
-           version.pool->get_oldest_order_time() != TimePoint::max() &&
-           version.pool->get_opened_count() < get_live_reserve_count(version.plan.target_slot_count);
+    // A version without requests gets a whole study's bundles.
+    const size_t min_count = version.demand.has_live_requests()
+                                 ? get_live_reserve_count(version.plan.target_slot_count)
+                                 : std::min<size_t>(admission::kStudyScanCount, version.plan.target_slot_count);
+    return version.pool != nullptr && version.pool->is_preemptible() && is_served(version) &&
+           !version.demand.has_only_backfill() && version.pool->get_oldest_order_time() != TimePoint::max() &&
+           version.pool->get_opened_count() < min_count;
   });
 }
 
@@ -391,9 +395,10 @@ bool BundleInventory::must_yield_supply(const SessionVersion& version) const {
 }
 
 bool BundleInventory::can_lend_supply(const SessionVersion& version) const {
-  const auto min_count = std::max<size_t>(
-      static_cast<size_t>(admission::kRefillFraction * static_cast<double>(version.plan.target_slot_count)),
-      admission::kBacklogReserveCount);
+  const double kept_fraction = version.demand.has_live_requests() ? admission::kRefillFraction : 0;
+  const auto min_count =
+      std::max<size_t>(static_cast<size_t>(kept_fraction * static_cast<double>(version.plan.target_slot_count)),
+                       admission::kBacklogReserveCount);
   return is_slower_reserve_short_ && !has_faster_version(version) && version.pool->get_slot_count() > min_count;
 }
 
