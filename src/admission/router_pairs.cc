@@ -176,7 +176,10 @@ Duration Router::estimate_remaining_time(RequestKey key, const OpenAttempt& atte
     best_ratio = candidate.lists_version ? std::min(best_ratio, candidate.load.delay_ratio) : best_ratio;
   }
   const double unusual_ratio = pair->load.delay_ratio - kDelayVariationFactor * std::max(best_ratio, kMinDelayRatio);
-  return estimate_latency(pair->load, idle_time, kDelayRiskFactor * std::max(unusual_ratio, 0.0));
+  // While a hedge would have slack, the client can wait and see whether the delay lasts.
+  const double slack_s = to_seconds(std::max(pair->load.target - pair->load.idle_latency, kReportInterval));
+  const double urgency = std::min(to_seconds(routing_time_ - requests_.at(key).start_time) / slack_s, 1.0);
+  return estimate_latency(pair->load, idle_time, kDelayRiskFactor * urgency * urgency * std::max(unusual_ratio, 0.0));
 }
 
 std::optional<Duration> Router::find_hedge_latency(RequestKey key) {

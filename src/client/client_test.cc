@@ -443,6 +443,81 @@ TEST_F(ClientTest, LaggingScanGetsASecondAttemptOnlyOnAPairThatIsTimelyDespiteIt
   EXPECT_NE(pairs_[0]->attempts.begin()->second.shares[0], pairs_[1]->attempts.begin()->second.shares[0]);
 }
 
+// A scan of 2 s runs on the first pair.
+class HedgeTest : public ClientTest {
+ protected:
+  HedgeTest() {
+    start_fleet(2);
+    for (const auto& pair : pairs_) {
+      pair->service_time = 5s;
+      pair->idle_latency = 2s;
+    }
+    pairs_[1]->background_scan_count = 1;
+    loop_.run_for(200ms);
+    submit_scan();
+  }
+
+  // A delay that persists would add only 0.4 s to the scan.
+  bool is_hedged_after_delay(Duration elapsed) {
+    loop_.run_for(elapsed);
+    pairs_[0]->remaining_time = 2s - elapsed;
+    pairs_[0]->delay_ratio = 0.3;
+    pairs_[0]->penalty = 600ms;
+    loop_.run_for(500ms);
+    EXPECT_EQ(pairs_[0]->attempts.size(), 1);
+    return !pairs_[1]->attempts.empty();
+  }
+};
+
+TEST_F(HedgeTest, UnusualDelayStartsASecondAttemptBeforeTheScanLags) { EXPECT_TRUE(is_hedged_after_delay(600ms)); }
+
+TEST_F(HedgeTest, NoneStartsForADelayThatEndsWhileThereIsTimeToWait) {
+  pairs_[0]->remaining_time = 1900ms;
+  pairs_[0]->delay_ratio = 0.2;
+  pairs_[0]->penalty = 400ms;
+  loop_.run_for(200ms);
+  pairs_[0]->remaining_time = 1s;
+  pairs_[0]->delay_ratio = 0;
+  pairs_[0]->penalty = 0s;
+  loop_.run_for(1s);
+  EXPECT_TRUE(pairs_[1]->attempts.empty());
+}
+
+TEST_F(HedgeTest, NoneStartsOnceItWouldBeLate) { EXPECT_FALSE(is_hedged_after_delay(1200ms)); }
+
+TEST_F(HedgeTest, NoneTakesABundleOfAPoolThatIsMoreThanHalfEmpty) {
+  pairs_[1]->pool_deficit = 0.6;
+  EXPECT_FALSE(is_hedged_after_delay(600ms));
+}
+
+TEST_F(HedgeTest, NoneStartsForADelayThatTheBestPairsNoiseExplains) {
+  pairs_[1]->delay_ratio = 0.075;
+  EXPECT_FALSE(is_hedged_after_delay(400ms));
+}
+
+TEST_F(ClientTest, IdleClientExchangesOnlyItsSlowPairs) {
+  start_fleet(16);
+  submit_scan();
+  wait_for_responses(2s);
+  const auto list_pair_ids = [&] {
+    std::set<PairId> pair_ids;
+    for (const PairChannel* channel : client_->get_pair_pool().get_channels()) {
+      pair_ids.insert(channel->get_pair().id);
+    }
+    return pair_ids;
+  };
+  loop_.run_for(20s);
+  std::set<PairId> pair_ids = list_pair_ids();
+  loop_.run_for(10s);
+  ASSERT_EQ(list_pair_ids(), pair_ids);
+  pairs_[pair_ids.extract(pair_ids.begin()).value()]->penalty = 1s;
+  loop_.run_for(10s);
+  EXPECT_THAT(list_pair_ids(), ::testing::IsSupersetOf(pair_ids));
+  for (const PairId pair_id : list_pair_ids()) {
+    EXPECT_EQ(pairs_[pair_id]->penalty, 0s);
+  }
+}
+
 // An outage of 10 s, then 10 s in which the pair reports capacity and refuses.
 TEST_F(ClientTest, InterruptedRequestIsRetriedAsBulkOncePerSecond) {
   start_fleet(1);

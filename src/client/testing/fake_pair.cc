@@ -70,14 +70,23 @@ void FakePair::send_load_report(transport::Connection& connection) const {
       response.mutable_load()->add_lagging_attempt_ids(id);
     }
   }
+  if (remaining_time) {
+    for (const auto& [id, attempt] : attempts) {
+      wire::LoadReport::RunningAttempt& entry = *response.mutable_load()->add_running_attempts();
+      entry.set_attempt_id(id);
+      entry.set_remaining_time_us(encode_microseconds(*remaining_time));
+    }
+  }
   wire::VersionLoad& version = *response.mutable_load()->add_versions();
   version.set_version_id(models_[activation_sequence - 1].version->id.to_bytes());
   version.set_bundle_count(bundle_count);
   encode_load({.idle_latency = idle_latency,
                .is_profile_current = idle_latency > Duration::zero(),
                .penalty = penalty,
+               .delay_ratio = delay_ratio,
                .backlog = (running_scan_count_ + background_scan_count) * scan_time,
                .scan_time = scan_time,
+               .pool_deficit = pool_deficit,
                .slot_count = bundle_count,
                .spare_slot_count = bundle_count},
               version);

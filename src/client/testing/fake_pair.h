@@ -54,7 +54,10 @@ class FakePair {
   Duration idle_latency{};
   Duration scan_time = std::chrono::milliseconds(1);  // The backlog per running scan.
   Duration penalty{};
-  bool reports_lag = false;  // Of every attempt.
+  double delay_ratio = 0;
+  double pool_deficit = 0;
+  std::optional<Duration> remaining_time;  // Of every attempt.
+  bool reports_lag = false;                // Of every attempt.
   bool is_ready = true;
   bool is_partner_silent = false;  // Also delays the outputs.
   bool drops_attempts = false;
