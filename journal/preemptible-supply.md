@@ -34,6 +34,38 @@ lasts less than one slow bundle takes. Another hospital's slow study, beside the
 **The last row is missed.** A live flood keeps its hospital's tokens, one late scan per latency target and an eighth of the generation, so that no overload starves a slow model. That leaves the
 fast model less than the 81% that it needs. A pool of 3 also keeps only 2 bundles, so a study's third scan can wait for one: 1 of 8 such studies took over 20 s.
 
+## Real processes
+
+`bench/fleet/run_scenario.py slow_model`: two pairs with 4 Zen 3 cores per server, scaled to 2.2 scans/s, for 130 s. 3829d192 alternated with `539cb9e4`, which has the changes above and
+other work on second attempts. Another benchmark ran on the machine's other 12 cores. Each cell has seeds 21, 22 and 23.
+
+| During the flood | 3829d192 | `539cb9e4` |
+|---|---|---|
+| ResNet-18's p99, s | 2.54, 2.70, 2.24 | 2.34, 2.88, 2.59 |
+| The same without the flood | 2.30, 2.74, 2.37 | 2.33, 2.88, 2.36 |
+| The slowest of 9 or 10 live DenseNet scans, s | 16.8, **22.7**, 16.5 | 14.0, 19.0, 16.3 |
+| The flood's results/s | 0.32, 0.26, 0.28 | 0.28, 0.22, 0.26 |
+
+Both targets are met. **But these runs do not reproduce the 28.5 s**, which came from hosts that stole a third of a machine, so they show no gain for ResNet-18.
+
+### On contended cores
+
+One run of 200 s on Zen 4 cores that were shared with builds, scaled to 1.5 scans/s, **missed both**. ResNet-18's p99 was 3.27 s without the flood and 4.35 s with it, and its pool never ran low.
+Of 5 live DenseNet scans, one took 28.7 s and two expired. The history showed why:
+
+- All of the flood's later results started just before their deadline, when they might use a token. Tokens returned with ResNet-18's admissions, about as fast as DenseNet's bundles, so the reserve never formed again.
+- The first new DenseNet bundle took 18 s, while ResNet-18 kept 30 bundles and 40 triples, and replaced each at once.
+
+| Change | Effect |
+|---|---|
+| Slower models have tokens of their own (`de3f6427`) | In a shortage, they return only with those models' admissions, so a flood's tokens take at most a quarter. Its shortage no longer slows the fast model's tokens |
+| While a slower model replaces its reserve, no triples are ordered, and a faster pool waits down to half of its target, and 9 bundles at least | The slow bundle gets the whole supply |
+| So does its first study, and a pool without live scans waits down to 9 bundles (`1fdf2a6d`) | A deep fast pool had left it an eighth of the supply. `HasTheBundlesOfAStudy...` then failed on 8 of 16 seeds. Of four seeds, three failed before this change and none after it |
+
+**The first two have no run on real processes, and the simulator does not reproduce that failure.** With and without them, its studies took 10.3 to 12.7 s beside a fast model at 1.5 scans/s.
+With a pool of 4, the slowest fast scan took 1.4 to 2.7 s instead of 2.5 to 3.0 s. At 2.3 scans/s and a pool of 3, only 37 and 64 fast scans of 160 were timely, instead of 67 and 75.
+A first form (`0bc5515a`) counted a model as slower only after the fast one's first result. 6 of 16 simulated studies then took over 20 s, against 1 of 16, probably since the flood got both kinds of token.
+
 ## The design
 
 An order of a slower model, or of a backfill beside live scans, is *preemptible*:
@@ -52,7 +84,6 @@ With 3829d192 as the leader, as the follower and as neither, 8 of 8 scans of a f
 | A second OT base for slow models | Another 23 to 149 MB, a second table in the cache, and a second `delta` in the count of failed checks |
 | Parts of one iteration | With the smallest table, an iteration has a fifth of the OTs that cover a part's five flights, by a rough count |
 | Pausing the fast model's orders for the slow one's share | Each pause drains the pipeline of orders. Not built |
-| Separate tokens for slower models (`0bc5515a`, reverted) | 6 of 16 simulated studies took over 20 s, against 1 of 16. We suspect that the flood got both kinds of token at its start |
 
 ## Why no OT is used twice
 

@@ -273,6 +273,20 @@ TEST_F(LoadTrackerTest, LiveScansOnSpareCapacityUseUpTheTokensAndBulkScansDoNot)
   EXPECT_EQ(tracker_.count_tokens("backfill", now_), kStudyScanCount);
 }
 
+TEST_F(LoadTrackerTest, InAShortageASlowerModelsTokensReturnOnlyWithItsOwnAdmissions) {
+  ScanCost slower_cost = cost_;
+  slower_cost.is_slower = true;
+  for (uint32_t index = 0; index < kStudyScanCount; ++index) {
+    tracker_.record_decision("flood", {}, Decision::kAdmitLive, slower_cost, now_);
+  }
+  tracker_.record_decision("flood", {.is_bulk = true}, Decision::kNoBundle, slower_cost, now_);
+  EXPECT_EQ(tracker_.count_tokens("flood", now_), kStudyScanCount);
+  for (ScanKey key = 0; key < 8; ++key) {
+    tracker_.start_scan(key, key < 4 ? cost_ : slower_cost, now_);
+    EXPECT_EQ(tracker_.count_tokens("flood", now_, /*is_slower=*/true), key < 7 ? 0 : 1);
+  }
+}
+
 TEST_F(LoadTrackerTest, TokensReturnAtAQuarterOfTheRateOrAtAnEqualPartOfIt) {
   measure_profile();
   const Duration scan_time = get_load().scan_time;
