@@ -124,6 +124,7 @@ mechanism's formulas and rules.
 - [One scheduling mechanism](scheduling.md)
 - [Offers of spare capacity](spare-capacity-offers.md)
 - [When a second attempt can win](second-attempts.md)
+- [Slow hosts: pings and hedges](slow-hosts.md)
 - [Model updates beside live scans](model-update-latency.md)
 - [The farther share as a seed](input-share-seed.md)
 - [The capacity model of `twinfer plan`](capacity-model.md)
