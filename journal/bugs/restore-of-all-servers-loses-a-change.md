@@ -6,7 +6,9 @@
 
 **Cause.** Only the servers stored the record.
 
-**Fix.** A vendor's command stores each record that it has had confirmed in `CLUSTER_FILE.records/ORGANISATION/`. Every later command, also `model list`, compares those with a majority's listing,
+**The bug is open. The attempt below, 8b8e1dff, was undone.**
+
+**Attempt.** A vendor's command stores each record that it has had confirmed in `CLUSTER_FILE.records/ORGANISATION/`. Every later command, also `model list`, compares those with a majority's listing,
 and proposes the lost ones through the name's [register](../lifecycle-register.md) before its own work, with a warning. Servers and messages are unchanged.
 
 | Case | Decision | Why |
@@ -19,9 +21,11 @@ and proposes the lost ones through the name's [register](../lifecycle-register.m
 | The command then changes the same record | The restored record joins its baseline, and is dated a day back | Otherwise it would count as a later command's change |
 | A concurrent command's new record | The directory is read before the listing | It would look lost |
 
-**Cost.** Each change syncs one small file. `model list` can now change the servers. To accept a restored state instead, delete the directory.
+**Why it was undone.** An independent tester (a model) showed that a plain `model list` then served an excluded hospital with a replaced version, although no server had lost anything.
+It needs only a later change that is no longer in force: its CA was removed, or the name went to another vendor and back. The listing then lacks a later record, so the earlier one looked lost and was signed again.
+That is worse than the bug, which needs a restore of all servers.
 
-**Left.** The loss lasts until the vendor's next command on that machine: nothing else outside the servers has a restriction. If a later change from another machine is invisible, because it is lost too or its CA
-was removed, this machine's earlier record is restored. `DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllServers` shows the first.
+**Left to try.** Restore nothing for a key of which a server holds any later record, also an invalid one. That still fails if the later record was lost too. Or only detect the loss, and refuse the command until the vendor
+repeats or discards the change.
 
-**Test.** `tests/test_confirmed_records.py`, on real processes.
+**Tests.** `DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllServers` shows the bug. `tests/test_model_listing_changes.py` fails with 8b8e1dff.

@@ -50,8 +50,6 @@ Result<std::unique_ptr<VendorRuntime>> VendorRuntime::create(const VendorOptions
   runtime->publisher_ = std::make_unique<client::Publisher>(runtime->loop_, *runtime->network_, runtime->cluster_.pairs,
                                                             vendor.organisation, runtime->credentials_, trust_store,
                                                             config::create_cluster_scope(runtime->cluster_));
-  runtime->confirmed_records_.emplace(options.cluster_path, vendor.organisation,
-                                      config::create_cluster_scope(runtime->cluster_));
   return runtime;
 }
 
@@ -86,59 +84,7 @@ Result<client::ServerReport> VendorRuntime::publish_version(const std::array<mod
   return wait_for_result<client::ServerReport>([&](auto on_done) { publisher_->publish_version(shares, on_done); });
 }
 
-void VendorRuntime::save_confirmed_records() {
-  for (const wire::SignedRecord& record : publisher_->take_confirmed_records()) {
-    if (const Status status = confirmed_records_->save_record(record); !status.is_ok()) {
-      fmt::print(stderr, "warning: cannot keep a copy of the change, so repeat it after a restore of all servers: {}\n",
-                 status.get_error().message);
-    }
-  }
-}
-
-std::vector<wire::SignedRecord> VendorRuntime::restore_lost_records(const client::ModelListing& listing) {
-  std::vector<wire::SignedRecord> restored_records;
-  for (const auto& entry : confirmed_records_->find_lost_records(listing.records, cluster_.trust_store)) {
-    const auto report = wait_for_result<client::ServerReport>(
-        [&](auto on_done) { publisher_->restore_records(listing, entry.first, entry.second, on_done); });
-    const std::vector<wire::SignedRecord> confirmed_records = publisher_->take_confirmed_records();
-    restored_records.insert(restored_records.end(), confirmed_records.begin(), confirmed_records.end());
-    for (const model::LifecycleRecord& record : entry.second) {
-      const bool is_restored = std::ranges::any_of(confirmed_records, [&](const wire::SignedRecord& signed_record) {
-        return *model::parse_lifecycle_record(signed_record) == record;
-      });
-      std::string outcome = "it is in force again";
-      if (!is_restored) {
-        outcome = "it is not restored: " +
-                  (report.is_ok() ? "another record supersedes or contradicts it" : report.get_error().message);
-      } else if (const auto version = listing.versions.find(record.version_id);
-                 record.kind == model::RecordKind::kActivation &&
-                 (version == listing.versions.end() || version->second.ready_pair_ids.empty())) {
-        outcome += ", but no pair has that version, so publish it again or activate another";
-      }
-      fmt::print(stderr, "warning: the servers have lost {}; {}\n", model::describe_record(record), outcome);
-    }
-  }
-  return restored_records;
-}
-
 Result<client::ModelListing> VendorRuntime::list_models() {
-  TWINFER_ASSIGN_OR_RETURN(client::ModelListing listing, request_listing());
-  // A minority may lack a record that is not lost.
-  const auto restored_records =
-      listing.has_majority ? restore_lost_records(listing) : std::vector<wire::SignedRecord>();
-  if (restored_records.empty()) {
-    return listing;
-  }
-  client::Baseline baseline = std::move(listing.baseline);
-  for (const wire::SignedRecord& record : restored_records) {
-    baseline.records.insert(record.record());
-  }
-  TWINFER_ASSIGN_OR_RETURN(listing, request_listing());
-  listing.baseline = std::move(baseline);
-  return listing;
-}
-
-Result<client::ModelListing> VendorRuntime::request_listing() {
   return wait_for_result<client::ModelListing>(
       [&](auto on_done) { publisher_->list_models(on_done, kProcessStartTime); });
 }
@@ -146,17 +92,13 @@ Result<client::ModelListing> VendorRuntime::request_listing() {
 Result<client::ServerReport> VendorRuntime::change_version(const client::ModelListing& listing,
                                                            model::LifecycleRecord change, bool requires_bundles) {
   change.sequence = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-  Result<client::ServerReport> report = wait_for_result<client::ServerReport>(
+  return wait_for_result<client::ServerReport>(
       [&](auto on_done) { publisher_->change_version(listing, change, on_done, requires_bundles); });
-  save_confirmed_records();
-  return report;
 }
 
 Result<client::ServerReport> VendorRuntime::renew_records(const client::ModelListing& listing, bool includes_revoked) {
-  Result<client::ServerReport> report = wait_for_result<client::ServerReport>(
+  return wait_for_result<client::ServerReport>(
       [&](auto on_done) { publisher_->renew_records(listing, includes_revoked, on_done); });
-  save_confirmed_records();  // Also those of the names before a failure.
-  return report;
 }
 
 model::PublicationTarget VendorRuntime::describe_target(const client::ModelListing& listing) const {

@@ -6,7 +6,6 @@
 #include <memory>
 
 #include "base/system_event_loop.h"
-#include "cli/confirmed_records.h"
 #include "client/publisher.h"
 #include "model/publication.h"
 #include "transport/tls_network.h"
@@ -28,7 +27,6 @@ class VendorRuntime {
 
   const config::ClusterConfig& get_cluster() const { return cluster_; }
   Result<client::ServerReport> publish_version(const std::array<model::ModelShare, 2>& shares);
-  // The first call also restores the confirmed records that the servers have lost.
   Result<client::ModelListing> list_models();
   Status check_owner(const client::ModelListing& listing, const std::string& model_name) const {
     return publisher_->check_owner(listing, model_name);
@@ -45,10 +43,6 @@ class VendorRuntime {
   template <typename T, typename Start>
   Result<T> wait_for_result(Start start);
   void schedule_progress_report();
-  Result<client::ModelListing> request_listing();
-  // Returns the records that are in force again.
-  std::vector<wire::SignedRecord> restore_lost_records(const client::ModelListing& listing);
-  void save_confirmed_records();
 
   const config::ClusterConfig cluster_;
   const identity::Credentials credentials_;
@@ -56,7 +50,6 @@ class VendorRuntime {
   transport::IoThreads io_threads_;
   std::unique_ptr<transport::Network> network_;
   std::unique_ptr<client::Publisher> publisher_;
-  std::optional<ConfirmedRecords> confirmed_records_;
   Lifetime progress_timer_;
 };
 

@@ -19,7 +19,6 @@ constexpr Duration kWaitingUploadPollInterval = std::chrono::seconds(3);
 // From the answers of a majority, which show every confirmed record. A stalled server must not delay a rollback.
 constexpr Duration kListingTimeout = std::chrono::seconds(10);
 constexpr int kMaxInventoryRequestCount = 3;
-constexpr Duration kRestoredCommandAge = std::chrono::hours(24);
 constexpr Duration kPreparationTimeout = std::chrono::seconds(30);
 // No server may delay a rollback for longer.
 constexpr Duration kMaxPreparationExtension = std::chrono::minutes(10);
@@ -418,19 +417,6 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
   }
   skipped_records_.clear();
   renew_next_name(listing.baseline, std::move(max_sequences), includes_revoked, std::move(on_done));
-}
-
-void Publisher::restore_records(const ModelListing& listing, const std::string& model_name,
-                                std::vector<model::LifecycleRecord> lost_records, ReportCallback on_done) {
-  // The records' commands started before any that is running now, so they must overtake none.
-  Baseline baseline = listing.baseline;
-  baseline.start_time -= kRestoredCommandAge;
-  proposer_.change_register(
-      model_name, baseline,
-      [lost_records = std::move(lost_records)](const RegisterValue& value) {
-        return plan_restoration(value, lost_records);
-      },
-      std::move(on_done));
 }
 
 void Publisher::renew_next_name(const Baseline& baseline, std::map<std::string, uint64_t> max_sequences,

@@ -48,10 +48,6 @@ class Publisher {
   // certificate. Fails if there is none. Without `includes_revoked`, it skips those of a revoked certificate, and then
   // fails and names them.
   void renew_records(const ModelListing& listing, bool includes_revoked, ReportCallback on_done);
-  // Puts confirmed records of `model_name` in force again, after the servers have lost them. See plan_restoration().
-  void restore_records(const ModelListing& listing, const std::string& model_name,
-                       std::vector<model::LifecycleRecord> lost_records, ReportCallback on_done);
-  std::vector<wire::SignedRecord> take_confirmed_records() { return proposer_.take_confirmed_records(); }
 
  private:
   using Server = QuorumCall::Server;

@@ -116,29 +116,4 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
   return renewals;
 }
 
-bool is_later_record(const model::LifecycleRecord& record, const model::LifecycleRecord& other_record) {
-  return std::tie(record.is_forced, record.sequence) > std::tie(other_record.is_forced, other_record.sequence);
-}
-
-std::vector<model::LifecycleRecord> plan_restoration(const RegisterValue& value,
-                                                     std::vector<model::LifecycleRecord> lost_records) {
-  std::erase_if(lost_records, [&](const model::LifecycleRecord& record) {
-    const auto entry = value.records.get_records().find(model::get_record_key(record));
-    if (entry != value.records.get_records().end() && !is_later_record(record, entry->second)) {
-      return true;
-    }
-    return record.kind == model::RecordKind::kActivation &&
-           (value.records.find_retirement(record.model_name, record.version_id) != nullptr ||
-            value.invalid_retirements.contains(record.version_id));
-  });
-  if (std::ranges::count(lost_records, model::RecordKind::kActivation, &model::LifecycleRecord::kind) == 0) {
-    // A forced retirement may have stopped the model. It yields only to an activation that followed it.
-    std::erase_if(lost_records, [&](const model::LifecycleRecord& record) {
-      return is_activated(value.records, record) &&
-             (!record.is_forced || value.records.find_activation(record.model_name)->sequence > record.sequence);
-    });
-  }
-  return lost_records;
-}
-
 }  // namespace twinfer::client

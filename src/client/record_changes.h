@@ -21,12 +21,4 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
 Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& value, const std::string& model_name,
                                                          bool includes_revoked, std::set<std::string>& skipped_records);
 
-// Of two records with one key, whatever their signers.
-bool is_later_record(const model::LifecycleRecord& record, const model::LifecycleRecord& other_record);
-
-// Returns those of `lost_records`, which were once confirmed, that no later command has contradicted. They keep their
-// sequences.
-std::vector<model::LifecycleRecord> plan_restoration(const RegisterValue& value,
-                                                     std::vector<model::LifecycleRecord> lost_records);
-
 }  // namespace twinfer::client

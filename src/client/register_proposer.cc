@@ -293,10 +293,6 @@ void RegisterProposer::send_commit() {
                           quorum.get_error().message),
               report));
         } else {
-          std::ranges::copy_if(change_.proposal.records(), std::back_inserter(confirmed_records_),
-                               [this](const wire::SignedRecord& record) {
-                                 return change_.own_records.contains(record.SerializeAsString());
-                               });
           finish_change(std::move(report));
         }
       });

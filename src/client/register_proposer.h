@@ -46,8 +46,6 @@ class RegisterProposer {
   // Confirms the change once its records are in force on a majority, and QuorumCall::check_copies() passes. The call's
   // servers then have their inventories. If `update` refuses, it still commits the adopted records.
   void change_register(std::string model_name, const Baseline& baseline, Update update, ReportCallback on_done);
-  // Returns the records that this proposer has signed for its confirmed changes since the last call.
-  std::vector<wire::SignedRecord> take_confirmed_records() { return std::exchange(confirmed_records_, {}); }
 
  private:
   struct Change {
@@ -89,7 +87,6 @@ class RegisterProposer {
   QuorumCall& call_;
   const VendorContext& vendor_;
   Change change_;
-  std::vector<wire::SignedRecord> confirmed_records_;
   Lifetime lifetime_;
 };
 
