@@ -201,7 +201,16 @@ TEST_P(ResumptionTest, WrongTokenOrCountEndsTheSession) {
 TEST_P(ResumptionTest, RetransmissionOfAProcessedFrameGivesNoResult) {
   start_filled_pair();
   const AttemptHistory& history = hospital_->get_history(submit_scan());
-  run_for(70ms);
+  // The cut follows a message of the scan, since a repeated heartbeat or due time is harmless.
+  bool has_scan_message = false;
+  harness_->get_internet().set_message_observer(
+      [&](const identity::Identity& sender, const identity::Identity& /*receiver*/, const transport::Message& message) {
+        const auto header = pipeline::parse_frame_header(model::view_as_bytes(message.header));
+        has_scan_message |= sender == harness_->get_endpoint(Party::kFollower).identity && header.is_ok() &&
+                            header->kind == pipeline::FrameKind::kMessage &&
+                            std::holds_alternative<pipeline::ScanId>(header->flow);
+      });
+  ASSERT_TRUE(harness_->get_loop().run_until([&] { return has_scan_message; }, 1s));
   edit_peer_messages(Party::kLeader, [](wire::PeerMessage& message) {
     for (uint64_t& count : *message.mutable_resumption()->mutable_acknowledgement()->mutable_received_counts()) {
       count -= count > 0 ? 1 : 0;
