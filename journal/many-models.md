@@ -28,7 +28,7 @@ Reloads, page faults and polling were wrong guesses.
 
 ## The changes
 
-They were measured together, so their own gains are unknown. Without the first and the third, a full simulated fleet generated 4.9 triples per scan, and with them at most 1.2.
+They were measured together, so their own gains are unknown. Without the first and the third, a full simulated fleet generated 4.9 triples per scan, and with them it used or dropped 1.00 to 1.13, on 8 seeds.
 
 | Change | Why |
 |---|---|

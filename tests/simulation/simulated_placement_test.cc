@@ -188,7 +188,18 @@ TEST_F(PlacementTest, AFullPairGeneratesLittleMoreThanItsScansUse) {
       simulation_->run_for(1s);
     }
   };
+  const auto count_pooled_triples = [this] {
+    double count = 0;
+    for (size_t id = 0; id < kPairCount; ++id) {
+      const wire::LoadReport report = get_load(2 * id);
+      for (const wire::VersionLoad& load : report.versions()) {
+        count += load.bundle_count() + load.triple_count();
+      }
+    }
+    return count;
+  };
   run_studies(30);
+  const double initial_count = count_pooled_triples();
   std::set<pipeline::JobId> triple_job_ids;
   simulation_->get_environment().edit_payload = [&](const std::string& /*sender*/, const std::string& header,
                                                     MutableBytes /*payload*/) {
@@ -198,9 +209,10 @@ TEST_F(PlacementTest, AFullPairGeneratesLittleMoreThanItsScansUse) {
       triple_job_ids.insert(*job_id);
     }
   };
-  run_studies(50);
+  run_studies(150);
   simulation_->get_environment().edit_payload = nullptr;
-  EXPECT_THAT(static_cast<double>(triple_job_ids.size()) / (3 * 50), ::testing::DoubleNear(1, 0.2));
+  const double used_count = static_cast<double>(triple_job_ids.size()) + initial_count - count_pooled_triples();
+  EXPECT_THAT(used_count / (3 * 150), ::testing::DoubleNear(1, 0.2));
 }
 
 TEST_F(PlacementTest, OnlyTheLastPublicationOfAModelStaysPrefilled) {
