@@ -142,6 +142,7 @@ mechanism's formulas and rules.
 - [Keeping results timely under overload](overload-shedding.md)
 - [Outages, backlog and failover](outage-backlog.md)
 - [One order for late requests](deadline-order.md)
+- [The simulator's tests on other seeds](seed-independence.md)
 - [Client routing and failover](client-routing.md)
 - [Large shares on slow links](large-shares.md)
 - [Link queues, CPU time and admission](link-queues-and-cpu.md)

@@ -5,7 +5,7 @@
 Which waiting request went first was decided by fixed fractions of its deadline: expiring from 50% or 85%, promoted from 93%, never before 15 s, for at most two deadlines,
 and for all hospitals once three had such requests. [Merging those rules had failed](failures-at-the-peak.md#one-mechanism-instead-of-eight-rules). None of them knew how many
 requests waited or how fast the pair was, so each was too early for a small backlog and too late for a large one. Requests [expired avoidably](bugs/avoidable-expiry.md), and after
-an outage a flood kept the others late.
+an outage [a flood kept the others late](bugs/flood-through-an-outage.md).
 
 ## Design
 
@@ -17,7 +17,7 @@ Earliest deadline first meets every deadline if, for each time window, the reque
 - The decision is per pair, so new scans move to the pairs that have room.
 - No order helps in a lasting overload. It shows in expiries that no outage explains, for a quarter of a deadline. The hospital then stops yielding, and so does the pair if that hospital was within its share.
 
-This replaced five constants and both time limits, and added two: the density and that quarter. Two rules remain beside it: a late request younger than 15 s goes before the backlog,
+This replaced five constants, and added two to the policy: the density and that quarter. The estimate has its own resolutions: 16 quantiles, 32 admissions, and two thirds of the target for a due request. Two rules remain beside it: a late request younger than 15 s goes before the backlog,
 and a backlog without progress takes a token every 3 s. They concern requests whose deadline is an hour away.
 
 ## Results

@@ -5,6 +5,7 @@ Example: scripts/bench faults/run_test_seeds.py --filter 'Backlog|Flood'
 """
 
 import argparse
+import contextlib
 import os
 import re
 import subprocess
@@ -51,7 +52,8 @@ def main() -> None:
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     has_failed = False
-    with ThreadPoolExecutor(options.worker_count) as executor:
+    with ThreadPoolExecutor(options.worker_count) as executor, contextlib.ExitStack() as stack:
+        stack.callback(executor.shutdown, cancel_futures=True)
         runs = {
             f"{program.name}:{test}": {seed: executor.submit(run_test, program, test, seed) for seed in seeds}
             for program in (options.program_directory / name for name in PROGRAM_FILTERS)

@@ -1,0 +1,40 @@
+# The simulator's tests on other seeds
+
+## Problem
+
+CI runs the load tests on three seeds and the other scheduling tests on one. At least four were known to fail on others, which hid late scans, and made unrelated changes fail CI.
+
+Every such fixture now adds `--gtest_random_seed` to its seed, and `bench/faults/run_test_seeds.py` runs each test on 16. No limit or workload changed.
+
+## Results
+
+Seeds 0 to 15, with the [deadline order](deadline-order.md). The first group ran before the pings were merged, and before a flood's due requests lost their tokens.
+
+| Tests | Failing seeds |
+|---|---|
+| `Capacity...`, `Burst...`, `Publication...`, `LongerRoundTrip...`, `FluctuatingJitter...`, `ShortPauses...`, `...InsteadOfExpiring`, `RestartedPair...`, `SupplyContentionTest`, both earlier tests of an outage during a flood, `LiveScansWithAPoolOfTwo...`, `RecoveredPair...`, four of `SlowModelTest` | None |
+| `BacklogAboveTheSpareCapacityWaitsBehindNewRequests`, 4,096 scans per mask | **4, 8, 14** |
+| `HasTheBundlesOfAStudyBesideAPoolThatCouldFillTheMemory` | **8 of 16** |
+| `StartOfAFlood...`, `OverloadOfASlowFollower...`, `...EndsShorterDeadlines...`, `FloodThatSaturates...`, both of the fast link, `EachModelIsServed...` | None |
+| `ThreeTimesCapacity...`, one mask per scan | **10, 14** |
+| `PausedPairIsNotMistakenForASlowOne`, one mask per scan | **11** |
+| `OtherPairsTakeOverAtOnceOnDemandAndLaterWithoutAny` | **6** |
+| `ModelIsServedBesideAFloodWithOneRunningScan`, on seeds 0 to 3 | **1** |
+
+Not run on 16 seeds, for lack of cores: the load tests with three or four pairs, the tests of slow pairs and hosts, most placement tests, and most of the fleet model's.
+The earlier policy did not run on these seeds, so it is not known which of the failures are new.
+
+## Fixed
+
+- `Capacity...` had lost a request on 1 of 24 seeds. Short deadlines now get their turn.
+- An attempt that failed in its request's last moments ended it without the outage as the cause. `...EndsShorterDeadlines...` failed on two of CI's three seeds once the order had changed.
+
+## Open
+
+| Test | What stands in the way |
+|---|---|
+| `...WaitsBehindNewRequests` | These seeds offer 4.8 to 5.0 of 5.9 scans/s after the cut, and the 90th percentile is 5.3 to 8.5 s. The backlog fills half of the slack, which the link needs to stay busy, so a burst has only the other half. Pausing the backlog after a new scan has waited was not tried |
+| `ThreeTimesCapacity...` | 1.13 and 1.29 timely results per second, against a limit of 1.35, probably from the yielding before an overload is detected. Seed 10 also has a p99 of 3.25 s beside the flood |
+| `HasTheBundles...` | Only two of the study's three scans find a bundle |
+| `...WithOneRunningScan` | A flood of another model wins the only slot for 30 s. It now yields its tokens while the blocked model has an offer, which did not suffice |
+| The other two | Not examined |
