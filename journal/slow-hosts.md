@@ -39,7 +39,7 @@ Those 12 pairs without slow hosts have 2.50 s and 1.006 attempts. When 21 of 64 
 
 ## Real processes
 
-`slow_hosts.py` on 7 to 10 of 32 Zen 4 cores, one run each and not alternated. Builds shared the machine, at load averages of 60 to 140. Every result was exact.
+`slow_hosts.py` on 7 to 12 of 32 Zen 4 cores, one run each and not alternated. Builds shared the machine, at load averages of 60 to 140. Every result was exact, and the last run had the most cores.
 
 | Build | Pattern; seed; duration, s | p50; p99, s | Late | Accepted attempts per scan |
 |---|---|---|---|---|
@@ -49,6 +49,7 @@ Those 12 pairs without slow hosts have 2.50 s and 1.006 attempts. When 21 of 64 
 | | None; 2; 200 | 2.33; 9.92 | 452 of 1,397, one of them refused | 1.40 |
 | The growing factor | None; 3; 150 | 2.04; 2.56 | 0 of 1,255 | 1.014 |
 | | Default; 3; 150 | 2.08; **3.26** | 26 of 1,255 | 1.08 |
+| | Default; 4; 200 | 2.01; **2.80** | 8 of 1,612 | 1.05 |
 
 For 70 s of the fourth run, an acceptance took 1 to 3 s, probably because other jobs starved the whole fleet of CPU time. That stretch had up to 2.7 attempts per scan: the rule for silent servers has no limit.
 In the sixth, 17 of the late scans came in the first 26 s, in which the median was up to 2.4 s.
