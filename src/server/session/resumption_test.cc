@@ -198,8 +198,10 @@ TEST_P(ResumptionTest, WrongTokenOrCountEndsTheSession) {
 }
 
 // A count that is too low gets a copy of a message, which an honest receiver refuses.
-TEST_P(ResumptionTest, RetransmissionOfAProcessedFrameGivesNoResult) {
-  start_filled_pair();
+// With dealers and one data connection, that message is the scan's.
+TEST_F(ResumptionTest, RetransmissionOfAProcessedFrameGivesNoResult) {
+  start_pair({.configure_server = [](config::ServerConfig& config) { config.peer_connection_count = 1; }});
+  run_for(10s);
   const AttemptHistory& history = hospital_->get_history(submit_scan());
   // The cut follows a message of the scan, since a repeated heartbeat or due time is harmless.
   bool has_scan_message = false;
@@ -212,9 +214,8 @@ TEST_P(ResumptionTest, RetransmissionOfAProcessedFrameGivesNoResult) {
       });
   ASSERT_TRUE(harness_->get_loop().run_until([&] { return has_scan_message; }, 1s));
   edit_peer_messages(Party::kLeader, [](wire::PeerMessage& message) {
-    for (uint64_t& count : *message.mutable_resumption()->mutable_acknowledgement()->mutable_received_counts()) {
-      count -= count > 0 ? 1 : 0;
-    }
+    wire::PeerAcknowledgement& acknowledgement = *message.mutable_resumption()->mutable_acknowledgement();
+    acknowledgement.set_received_counts(0, acknowledgement.received_counts(0) - 1);
   });
   cut_link(2s);
   ASSERT_TRUE(hospital_->wait_for_answers());
