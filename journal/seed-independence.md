@@ -15,11 +15,11 @@ Seeds 0 to 15, with the [deadline order](deadline-order.md). The first group ran
 | `Capacity...`, `Burst...`, `Publication...`, `LongerRoundTrip...`, `FluctuatingJitter...`, `ShortPauses...`, `...InsteadOfExpiring`, `RestartedPair...`, `SupplyContentionTest`, both earlier tests of an outage during a flood, `LiveScansWithAPoolOfTwo...`, `RecoveredPair...`, four of `SlowModelTest` | None |
 | `BacklogAboveTheSpareCapacityWaitsBehindNewRequests`, 4,096 scans per mask | **4, 8, 14** |
 | `HasTheBundlesOfAStudyBesideAPoolThatCouldFillTheMemory` | **8 of 16** |
-| `StartOfAFlood...`, `OverloadOfASlowFollower...`, `...EndsShorterDeadlines...`, `FloodThatSaturates...`, both of the fast link, `EachModelIsServed...` | None |
+| `StartOfAFlood...`, `OverloadOfASlowFollower...`, `...EndsShorterDeadlines...`, `FloodThatSaturates...`, both of the fast link, `FloodYields...`, three placement tests | None |
 | `ThreeTimesCapacity...`, one mask per scan | **10, 14** |
 | `PausedPairIsNotMistakenForASlowOne`, one mask per scan | **11** |
 | `OtherPairsTakeOverAtOnceOnDemandAndLaterWithoutAny` | **6** |
-| `ModelIsServedBesideAFloodWithOneRunningScan`, on seeds 0 to 3 | **1** |
+| `ModelIsServedBesideAFloodWithOneRunningScan` | **6 of 16** |
 
 Not run on 16 seeds, for lack of cores: the load tests with three or four pairs, the tests of slow pairs and hosts, most placement tests, and most of the fleet model's.
 The earlier policy did not run on these seeds, so it is not known which of the failures are new.
