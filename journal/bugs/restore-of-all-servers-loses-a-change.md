@@ -23,7 +23,7 @@ and proposes the lost ones through the name's [register](../lifecycle-register.m
 
 **Why it was undone.** An independent tester (a model) showed that a plain `model list` then served an excluded hospital with a replaced version, although no server had lost anything.
 It needs only a later change that is no longer in force: its CA was removed, or the name went to another vendor and back. The listing then lacks a later record, so the earlier one looked lost and was signed again.
-That is worse than the bug, which needs a restore of all servers.
+That is worse than the bug, which needs a restore of all servers. The tester also found that a listing without a majority skipped the restoration silently, and that concurrent commands reported a false failure.
 
 **Left to try.** Restore nothing for a key of which a server holds any later record, also an invalid one. That still fails if the later record was lost too. Or only detect the loss, and refuse the command until the vendor
 repeats or discards the change.
