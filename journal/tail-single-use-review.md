@@ -65,3 +65,29 @@ While the load lasted, a pair served again within 9.7 s of the end of each fault
 - A draining follower drops a request for a resumption, after the leader has given up connections that might have recovered. So a drain beside a cut of over 1.25 s may fail accepted attempts. This was not isolated.
 - Two memory snapshots from one cut can resume, so the exclusion of snapshots matters for longer than before.
 - Not run: a cut beyond 5 minutes, lost packets in place of held bytes, parity, a dealer's revocation or a certificate's expiry during a cut, gateways, several pairs, and large models.
+
+## Second review: later commits
+
+A second independent reviewer (a model), who wrote none of the code, read these commits at b9043fa6. Nothing was built or run. **No bug of the product was found.**
+
+| Change | Verdict |
+|---|---|
+| 35872b28, refusals at the timeout | Holds. The bundle is recorded and consumed once, as for any scan. The share, as an array or a seed, is wiped and replaced by the expansion of the zero seed. A deviating partner then chooses the whole input, but sees only masked values. An answered attempt sends no acceptance and no output share, so that server counts nothing. The client ends the attempt at the first refusal, so it cannot reconstruct a wrong result. The queue quota is released once |
+| Its exemptions in the wire checkers | **Weaker**, as documented. Only `ScanOfARefusedAttemptDoesNotDependOnItsShares` would notice a share that is not overwritten. The checks of single use are unchanged |
+| 628a7015 and d7cf758d, `BackgroundWiper` | Holds. A block has one owner, is unreachable once it is queued, and enters the buffer cache only after its wipe. A discarded task or a destroyed wiper also wipes it. The tasks have priority 0, so a leader's priorities cannot starve them |
+| d75aee59, `SnapshotDetector` | Holds within its stated limits. After the handshake, each TLS record passes the check between its encryption and its write. The field offsets and the flag were not compared with a real device |
+| 3cdecbfd, the temporary file | Holds. The key is fresh, no offset of the key stream is used twice, also after a failed write, and only ciphertext is written |
+| b9043fa6, `no_early_dial` | Hides no bug. The mutant dials too late, so the session times out. A cut of 2.5 s does not set `may_fail_attempts`, so the exemption does not apply, and the resumed scan of the refused attempt violates `answered`. The unmutated test still fails on any violation. The mutant's pattern is **slightly weaker**, since any violation of `answered` now satisfies it |
+
+### Objections
+
+- **The simulator's checker finds a needless timeout only indirectly**, if an attempt was accepted or a refused one's scan runs. `check_attempt_update()` should report `kIsolation` for a refusal that starts with
+  "the session is suspended" while `may_fail_attempts` is false. The mutant could then expect only `isolation` again.
+- **`checker.py` exempts by the message alone**, also in a run whose faults allow no timeout. It should have the simulator's condition.
+- **A refused attempt can count in `attempts`.** If only one server times out, and its suspension message is lost, the other sends and counts an output share after the resumption. No result exists. That fits the column's
+  definition, but "Nothing was computed on the attempt" in `client.proto` holds only for the refusing server's share.
+- A refused attempt whose scan runs later adds its wait, of up to 5 minutes, to `queue_seconds`. `send_acceptance()` should observe it only if `is_answered_` is false.
+- Only the leader waits for its wiper before an order. The follower's pending bytes are in no account, so it can briefly exceed its memory limit. The security page still says "wiped at release".
+- `infer` and the other commands read the snapshot generation only at their first handshake, and miss a restore before it. `main()` should call `get_snapshot_detector()`.
+- The temporary file's checksum is a sum, so flipping the top bit of two words always goes unnoticed. That needs the user's own access or a faulty disk. A digest would detect it.
+- The spill starts at 17 unprinted results, so its CPU and disk load depend on the printing time, and thus on the values. No scan waits for it, but they share cores, as with the printing itself.
