@@ -10,6 +10,7 @@ mechanism's formulas and rules.
 ## Where the time goes
 
 - [The tail: where the time goes](tail-figures.md)
+- [Review of the tests that the work on the tail changed](tail-test-review.md)
 - [Where the fleet's time goes](where-the-fleets-time-goes.md)
 - [Where one pair's time goes](where-a-pairs-time-goes.md)
 - [Why a saturated pair's link and cores were both idle](link-idle-time.md)

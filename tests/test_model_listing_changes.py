@@ -36,4 +36,5 @@ def test_listing_serves_no_excluded_hospital_after_a_later_change_has_become_inv
         cluster.run_command("reload")
         wait_until(lambda: infer_scan(cluster, scan, "hospital0", "--deadline-s", 3).returncode != 0)
         run_command(cluster, "model", "list", *first_flags)
-        assert infer_scan(cluster, scan, "hospital1", "--deadline-s", 8).returncode != 0
+        result = infer_scan(cluster, scan, "hospital1", "--deadline-s", 8)
+        assert (result.returncode, "no hospital may use model chest" in result.stderr) == (1, True)

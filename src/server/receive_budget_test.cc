@@ -33,6 +33,7 @@ TEST(ReceiveBudgetTest, SlowHospitalLeavesHalfOfTheMemoryToOthers) {
 TEST(ReceiveBudgetTest, NoNumberOfLargeSharesExcludesASmallOne) {
   const auto budget = std::make_shared<ReceiveBudget>(3000);
   std::vector<std::shared_ptr<void>> reservations;
+  reservations.reserve(40);
   for (size_t index = 0; index < 40; ++index) {
     reservations.push_back(budget->reserve_share(std::to_string(index / 4), 1000));
   }

@@ -139,8 +139,8 @@ add_mutant(double_retransmission LongCutReusesNothing "single use" transport/ret
            "${retransmission}, ${retransmission}")
 add_mutant(no_retransmission ShortCutFailsNoAttempt "isolation|recovery|answered" transport/retransmission_buffer.cc
            "${retransmission}" "")
-add_mutant(no_early_dial ShortCutFailsNoAttempt "isolation|answered" server/session/peer_link.cc
-           "kDialsPerSessionTimeout = 4" "kDialsPerSessionTimeout = 1")
+add_mutant(no_early_dial ShortCutFailsNoAttempt "isolation" server/session/peer_link.cc "kDialsPerSessionTimeout = 4"
+           "kDialsPerSessionTimeout = 1")
 
 # A server crashes.
 add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/session/record_log.cc

@@ -326,8 +326,10 @@ void WireChecker::check_attempt_update(ConnectionState& connection, const wire::
     return;
   }
   // After this refusal, a resumed session may run the attempt's scan without its share.
-  const bool is_aborted =
-      server.may_fail_attempts && update.refused().error().message().starts_with("the session is suspended");
+  const bool is_aborted = update.refused().error().message().starts_with("the session is suspended");
+  if (is_aborted && !server.may_fail_attempts) {
+    report_violation(promise::kIsolation, name + " suspends its session, although no fault may outlast its timeout");
+  }
   if (update.has_refused() && !is_aborted) {
     server.refused_attempts.insert(*AttemptId::parse_bytes(attempt_id));
   }
