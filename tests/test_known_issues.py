@@ -56,6 +56,7 @@ FIXED_SLOW_SCRIPTS = {
     "planning_delays_restart",
     "publication_stops_dealers",
     "publication_to_many_pairs_makes_no_progress",
+    "silent_clients_exclude_other_hospitals",
     "slow_client_never_gets_masks",
     "slow_uploads_exclude_other_hospitals",
     "unloading_blocks_event_loop",

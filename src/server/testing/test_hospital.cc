@@ -21,7 +21,7 @@ void TestHospital::connect_to_server(Party party) {
       harness_.get_endpoint(party), [this, index](Result<std::unique_ptr<transport::Connection>> result) {
         connections_[index] = *std::move(result);
         connections_[index]->start_receiving(
-            {.max_payload_bytes = size_t{1} << 20},
+            {.max_payload_bytes = size_t{4} << 20},
             {.on_message = [this, index](const transport::Message& message) { handle_response(index, message); },
              .on_closed = [](const Error& /*error*/) {},
              .on_sent = nullptr});
