@@ -503,8 +503,20 @@ TEST_F(SlowModelTest, ItsFloodLeavesTheBundlesOfAnotherHospitalsStudy) {
   scenario_.server.model_latency_targets["large"] = 20s;
   for (const Priority priority : {Priority::kBackfill, Priority::kLive}) {
     flood_large_model(priority, 1.5, /*study_index=*/120);
+    EXPECT_EQ(count_results(0, 3s), kFastScanCount);
     EXPECT_GE(count_results(1, 1h), 4);
     EXPECT_EQ(count_results(2, 15s), admission::kStudyScanCount);
+  }
+}
+
+TEST_F(SlowModelTest, StudyAndFastModelStayTimelyBesideItsFloodWithTheDefaultPool) {
+  scenario_.hospital_count = 3;
+  scenario_.server.model_latency_targets["large"] = 20s;
+  for (const Priority priority : {Priority::kBackfill, Priority::kLive}) {
+    flood_large_model(priority, 1.5, /*study_index=*/120);
+    EXPECT_EQ(count_results(0, 3s), kFastScanCount);
+    EXPECT_GE(count_results(1, 1h), 8);
+    EXPECT_EQ(count_results(2, 20s), admission::kStudyScanCount);
   }
 }
 
