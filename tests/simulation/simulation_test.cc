@@ -268,5 +268,16 @@ TEST_F(SimulationTest, PauseDoesNotLowerTheEstimatedRate) {
   finish_simulation();
 }
 
+TEST_F(SimulationTest, PenaltyOfAPauseEndsWithoutAFurtherScan) {
+  scenario_.model_kind = ModelKind::kResidual;
+  scenario_.server.pool_bundle_count = 32;
+  start_simulation();
+  offer_load(8, 4s);
+  simulation_->start_fault({.kind = FaultKind::kServerPause, .duration = 4s, .server_index = 1});
+  simulation_->run_for(4s + 10s);
+  EXPECT_LT(get_load(0).versions(0).penalty_us(), 10'000);
+  finish_simulation();
+}
+
 }  // namespace
 }  // namespace twinfer::simulation
