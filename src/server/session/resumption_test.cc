@@ -223,6 +223,33 @@ TEST_F(ResumptionTest, RetransmissionOfAProcessedFrameGivesNoResult) {
   expect_service_in_session(2);
 }
 
+// Each data connection repeats its last message, which may be a scan's frame, a generation frame or a heartbeat.
+TEST_P(ResumptionTest, LowCountOfEachConnectionGivesAnExactResultOrNone) {
+  size_t failure_count = 0;
+  for (Duration delay = 40ms; delay <= 160ms; delay += 10ms) {
+    SCOPED_TRACE(to_seconds(delay));
+    start_filled_pair();
+    const size_t previous_count = count_exact_results();
+    const AttemptHistory& history = hospital_->get_history(submit_scan());
+    run_for(delay);
+    edit_peer_messages(Party::kLeader, [](wire::PeerMessage& message) {
+      for (uint64_t& count : *message.mutable_resumption()->mutable_acknowledgement()->mutable_received_counts()) {
+        count -= count > 0 ? 1 : 0;
+      }
+    });
+    cut_link(2s);
+    ASSERT_TRUE(hospital_->wait_for_answers());
+    EXPECT_EQ(count_exact_results() - previous_count, history.has_outputs() ? 1 : 0);
+    failure_count += history.has_outputs() ? 0 : 1;
+    run_for(1s);
+    // A repeated heartbeat is harmless, so the session may continue, but only if the attempt has succeeded.
+    const bool has_kept_session =
+        history.has_outputs() && harness_->get_ledger(Party::kLeader).get_watermarks()->size() == 1;
+    expect_service_in_session(has_kept_session ? 1 : 2);
+  }
+  EXPECT_GT(failure_count, 0);
+}
+
 TEST_P(ResumptionTest, SilenceEndsTheSessionWithAPartnerOfAnEarlierRelease) {
   start_filled_pair();
   harness_->get_internet().set_message_observer(
