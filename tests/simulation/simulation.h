@@ -59,7 +59,8 @@ class Simulation {
   // Each pair must return a result of each model.
   void check_progress(const std::vector<std::string>& model_names);
   void check_contention(const Contention& contention);
-  // Each large scan must get its result from one evaluation, and another hospital's scans must stay timely.
+  // Each scan must get its result from one evaluation, or from two if TransferBudget::is_duplicate_cheap() can hold for
+  // its shares on this link. Another hospital's scans must stay timely.
   void check_transfers(const Transfers& transfers);
   void check_quiescence();
   // Returns the highest peak of any server.

@@ -61,8 +61,9 @@ void Simulation::check_transfers(const Transfers& transfers) {
     other.submit_scan(admission::kDefaultLatencyTarget, admission::Priority::kLive);
     run_for(kSmallScanInterval);
   }
-  // A lagging scan may get a second attempt if its shares are small.
-  const size_t max_evaluation_count = scan_bytes <= 2 * client::TransferBudget::kMinDuplicateBytes ? 2 : 1;
+  // A lagging scan may get a second attempt up to kMinDuplicateBytes plus one second of bandwidth_mbit_s.
+  const double max_duplicate_bytes = client::TransferBudget::kMinDuplicateBytes + transfers.bandwidth_mbit_s * 1e6 / 8;
+  const size_t max_evaluation_count = scan_bytes <= max_duplicate_bytes ? 2 : 1;
   for (const RequestRecord& record : slow.get_history()) {
     if (record.status != client::RequestStatus::kSucceeded || record.accepted_attempt_count > max_evaluation_count) {
       checker.report_violation(promise::kProgress,
