@@ -50,10 +50,7 @@ Fault generate_fault(Generator& generator, const Scenario& scenario) {
   fault.server_index = generator.draw_index(generator.draw_event(50) ? 2 : 2 * scenario.pair_count);
   fault.other_index = generator.draw_index(12);
   fault.disk_loss = static_cast<DiskLoss>(generator.draw_index(kDiskLossNames.size()));
-  // A shorter partition must fail no attempt, which needs the time and the memory for a resumption.
-  fault.stalls_connections = fault.kind == FaultKind::kOneWayPartition && fault.other_index % 4 != 0 &&
-                             (fault.duration > scenario.server.session_timeout ||
-                              (fault.duration < 3s && scenario.server.node.memory_limit_bytes >= 16 << 20));
+  fault.stalls_connections = fault.kind == FaultKind::kOneWayPartition && fault.other_index % 4 != 0;
   return fault;
 }
 
