@@ -38,3 +38,6 @@ The earlier policy did not run on these seeds, so it is not known which of the f
 | `HasTheBundles...` | Only two of the study's three scans find a bundle |
 | `...WithOneRunningScan` | A flood of another model wins the only slot for 30 s. It now yields its tokens while the blocked model has an offer, which did not suffice |
 | The other two | Not examined |
+
+CI runs one seed of each as an expected failure: 8, 10, 1, 11 and 6 for `...WaitsBehindNewRequests`, `ThreeTimesCapacity...`, `...WithOneRunningScan`, `PausedPair...` and `OtherPairsTakeOver...`.
+The failing seeds move with the product: at c1d1eafb, the first passes on 4 and 14, and has a 90th percentile of 11.8 s on 8. `HasTheBundles...` now passes on seeds 1 to 15, so it has no expected failure.

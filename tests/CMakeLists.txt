@@ -11,7 +11,8 @@ add_test(NAME model_lifecycle_test COMMAND model_lifecycle_test)
 
 # Runs the test DISABLED_`name` of `executable`, which shows a known issue.
 function(twinfer_add_expected_failure executable name)
-  add_test(NAME known_issue_${name} COMMAND ${executable} --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${name})
+  add_test(NAME known_issue_${name} COMMAND ${executable} --gtest_also_run_disabled_tests
+           --gtest_filter=*.DISABLED_${name}:*.DISABLED_${name}/*)
   set_tests_properties(known_issue_${name} PROPERTIES WILL_FAIL TRUE)
 endfunction()
 twinfer_add_expected_failure(model_lifecycle_test ADelayedCommandUndoesNoLaterChangeAfterARestartOfAllServers)
@@ -22,6 +23,9 @@ twinfer_add_expected_failure(model_lifecycle_test AnEndedRestrictionSuspendsNoth
 twinfer_add_expected_failure(model_test APublicationRestoresALostShareAfterTheReplacementOfACa)
 twinfer_add_expected_failure(client_test AScanLateInACutGetsTheVersionOfAConfirmedActivation)
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault)
+twinfer_add_expected_failure(transport_test FollowsALosslessPathOfNinetyPercentOfTheRate)
+twinfer_add_expected_failure(transport_test BoundsThePeakDelayOfASlowerPath)
+twinfer_add_expected_failure(server_test FollowersDrainDuringAShortCutFailsNoAcceptedAttempt)
 
 add_executable(render_image render_image.cc)
 target_link_libraries(render_image PRIVATE twinfer_imaging)

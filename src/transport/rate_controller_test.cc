@@ -27,6 +27,7 @@ struct PathModel {
       const double dropped_bytes = std::max(0.0, queued_bytes - delivered_bytes - max_queued_bytes);
       queued_bytes -= delivered_bytes + dropped_bytes;
       queued_byte_seconds += queued_bytes * to_seconds(kInterval);
+      peak_queued_bytes = std::max(peak_queued_bytes, queued_bytes);
       time += kInterval;
       total_bytes += sent_bytes;
       controller.add_sample(
@@ -48,6 +49,7 @@ struct PathModel {
   Duration round_trip = 30ms;
   double queued_bytes = 0;
   double queued_byte_seconds = 0;
+  double peak_queued_bytes = 0;
   TimePoint time;
   RateController controller{kConfiguredBytesPerS, time};
 };
@@ -76,16 +78,36 @@ TEST(RateControllerTest, FollowsASlowerPathAndRecoversAfterIt) {
   }
 }
 
+// Runs a path whose queue only the windows limit, and checks its throughput. Its queue statistics cover the last 60 s.
+PathModel run_lossless_path(double rate_fraction, bool clears_initial_queue = false) {
+  PathModel path{.rate_fraction = rate_fraction,
+                 .max_queued_bytes = HUGE_VAL,
+                 .window_bytes = 0.3 * (rate_fraction * kConfiguredBytesPerS)};
+  path.run_for(2s);
+  path.queued_bytes = clears_initial_queue ? 0 : path.queued_bytes;
+  path.queued_byte_seconds = path.peak_queued_bytes = 0;
+  EXPECT_NEAR(path.run_for(60s) / rate_fraction, 1, 0.1) << rate_fraction;
+  return path;
+}
+
+// The windows alone would leave a delay of 0.275 s.
+void expect_short_mean_delay(double rate_fraction) {
+  EXPECT_LT(run_lossless_path(rate_fraction).queued_byte_seconds / 60 / (rate_fraction * kConfiguredBytesPerS), 0.1)
+      << rate_fraction;
+}
+
 TEST(RateControllerTest, FollowsASlowerPathWhoseQueueNeverOverflows) {
   for (const double rate_fraction : {0.05, 0.3, 0.5, 0.8}) {
-    const double path_bytes_per_s = rate_fraction * kConfiguredBytesPerS;
-    PathModel path{
-        .rate_fraction = rate_fraction, .max_queued_bytes = HUGE_VAL, .window_bytes = 0.3 * path_bytes_per_s};
-    path.run_for(2s);
-    path.queued_byte_seconds = 0;
-    EXPECT_NEAR(path.run_for(60s) / rate_fraction, 1, 0.1) << rate_fraction;
-    // The windows alone would leave a mean delay of 0.275 s.
-    EXPECT_LT(path.queued_byte_seconds / 60 / path_bytes_per_s, 0.1) << rate_fraction;
+    expect_short_mean_delay(rate_fraction);
+  }
+}
+
+TEST(RateControllerTest, DISABLED_FollowsALosslessPathOfNinetyPercentOfTheRate) { expect_short_mean_delay(0.9); }
+
+TEST(RateControllerTest, DISABLED_BoundsThePeakDelayOfASlowerPath) {
+  for (const double rate_fraction : {0.05, 0.3, 0.5, 0.9}) {
+    const PathModel path = run_lossless_path(rate_fraction, /*clears_initial_queue=*/true);
+    EXPECT_LT(path.peak_queued_bytes / (rate_fraction * kConfiguredBytesPerS), 0.1) << rate_fraction;
   }
 }
 

@@ -46,6 +46,23 @@ TEST_F(ResumedSessionTest, ShortCutFailsNoAttempt) {
   EXPECT_GT(retransmitted_count_, run_count_);
 }
 
+// The checker forbids a failed attempt in a cut of up to session_timeout minus 500 ms.
+TEST_F(ResumedSessionTest, StalledCutNearTheSessionTimeoutFailsNoAttempt) {
+  for (const Duration duration : {3500ms, 4500ms}) {
+    cut_at_many_steps(duration, [](size_t /*run_index*/) {});
+  }
+  EXPECT_EQ(resumption_count_, run_count_);
+}
+
+TEST_F(ResumedSessionTest, DISABLED_StalledCutJustBelowTheSessionTimeoutFailsNoAttempt) {
+  cut_at_many_steps(scenario_.server.session_timeout - 100ms, [this](size_t run_index) {
+    simulation_->run_for(10s);
+    for (const RequestRecord& record : get_history()) {
+      EXPECT_EQ(record.accepted_attempt_count, 1) << run_index;
+    }
+  });
+}
+
 TEST_F(ResumedSessionTest, LongCutReusesNothing) {
   cut_at_many_steps(7s, [](size_t /*run_index*/) {});
   EXPECT_EQ(resumption_count_, run_count_);

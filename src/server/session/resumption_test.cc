@@ -178,6 +178,17 @@ TEST_P(ResumptionTest, DrainDuringTheCutEndsAtTheSessionTimeout) {
   }
 }
 
+TEST_P(ResumptionTest, DISABLED_FollowersDrainDuringAShortCutFailsNoAcceptedAttempt) {
+  start_filled_pair();
+  const AttemptHistory& history = hospital_->get_history(submit_scan());
+  run_for(70ms);
+  cut_link(10ms);
+  harness_->get_server(Party::kFollower).start_draining([] {});
+  cut_link(2490ms);
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  EXPECT_TRUE(history.has_outputs()) << history.answers[0].final_update.DebugString();
+}
+
 TEST_P(ResumptionTest, WrongTokenOrCountEndsTheSession) {
   const std::vector<std::function<void(wire::PeerResumption&)>> edits{
       [](auto& resumption) { (*resumption.mutable_token())[0] ^= 1; },
