@@ -8,3 +8,5 @@ One machine holds three pairs of 4 cores, and has neither tunnels nor stolen tim
 2. Do 12 pairs, and then 10, hold 20 scans/s at 3 s for 300 s with level pools?
 3. Do 8 pairs serve 20 models at 3 s, and at what CPU time? They need 64 cores and 100 GiB.
 4. Do the brief's 64 pairs hold 3 s, also through the loss of a third, and through a cut of 60 s?
+
+## Twelve pairs
