@@ -96,3 +96,8 @@ These files had no verdict yet.
 | `exp_counter_shim.cc` | c6bfad1e | An optional stall. The counts are unchanged | As strict |
 | `promise_record.py` | 0f0f5212 | Reads a named token | As strict |
 | `scripts/jobs` | cdc16b6b | The slow scripts get a stage outside CI | As strict. That commit added all of them, so no test left CI (9) |
+
+## Repairs
+
+The developers then restored the strict forms of 3 to 7 and 11. The pacer's two cases (7), a cut of 4.9 s and a drain during a cut (5), and five seeds (9) fail, and are expected failures. The known issues and the
+reliability page have 8 and 10. Still open: short tests for three bugs and the seeds on 6846efb1 (9), and the count of bytes in the snapshot's test.

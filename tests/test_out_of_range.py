@@ -3,6 +3,7 @@
 import csv
 import json
 import re
+import shutil
 import subprocess
 import sys
 from collections import Counter
@@ -26,6 +27,7 @@ PATTERN = 255 * np.random.default_rng(0).integers(2, size=(96, 96))
 IMAGES = {False: PATTERN.T, True: PATTERN}  # By `is_out_of_range`.
 SCORE_KEYS = {"logits_fixed_point", "logits", "scores", "findings"}
 ADVICE = "Do not repeat the scan"
+GATEWAY_SETTINGS = ["default_model=chest", "canary_fraction=0"]
 
 
 def assert_result(result, is_out_of_range):
@@ -66,8 +68,15 @@ def model(compilation):
 
 @pytest.fixture(scope="module")
 def gateway(run_twinfer, start_cluster, model):
-    settings = ["default_model=chest", "canary_fraction=0"]
-    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as running:
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, GATEWAY_SETTINGS, model=model) as running:
+        yield running
+
+
+@pytest.fixture
+def unused_gateway(run_twinfer, start_cluster, model, tmp_path):
+    """The shared gateway may still have to report the usage of an earlier test."""
+    model_copy = shutil.copy(model, tmp_path)
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, GATEWAY_SETTINGS, model=model_copy) as running:
         yield running
 
 
@@ -175,8 +184,8 @@ def test_report_and_overlay_have_the_advice_and_a_resend_gets_no_other(gateway, 
     assert gateway.get_metric('submissions_total{outcome="accepted"}') == accepted_count
 
 
-def test_no_counter_log_line_or_usage_count_depends_on_the_bit(run_twinfer, gateway):
-    cluster = gateway.cluster
+def test_no_counter_log_line_or_usage_count_depends_on_the_bit(run_twinfer, unused_gateway):
+    gateway, cluster = unused_gateway, unused_gateway.cluster
     log_path = cluster.get_node_directory("gateway0") / "log"
 
     def read_observations():

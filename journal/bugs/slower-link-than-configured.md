@@ -27,3 +27,6 @@ With 9 other arrivals, it was 3.72; 5.85 and 3 before, and 2.77; 5.47 and 6 with
 10 s to recover. That case was not run on real machines. A proxy that ends TCP, such as the local shaper, hides its queue.
 
 **Test.** `FollowsASlowerPathWhoseQueueNeverOverflows`, with `IgnoresALongerRoundTrip` and `IgnoresAStallThatLosesNothing`.
+
+**Left.** In the model of a path without losses, the queue's peak delay is 0.275 s at 5 to 90% of the configured rate. At 90%, so is its mean, against a limit of 0.1 s. `BoundsThePeakDelayOfASlowerPath` and
+`FollowsALosslessPathOfNinetyPercentOfTheRate` are expected failures.
