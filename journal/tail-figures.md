@@ -90,6 +90,26 @@ The rate is 56% of an assumed 2.3 scans/s per pair. The old release's second run
 
 **The new scans' 3 s are missed**, by 2 to 3% of them. The backlog may fill half of the slack, so a burst of new scans has only the other half, and two pairs pool few bursts: seed 733 had a p99 of 3.9 s before the cut, in both releases.
 
+Without slow hosts, both releases had a p99 of 2.00 to 2.01 s and 1.00 attempts per scan (1c916cd5; seeds 821 to 823, 130 s).
+
+| A flood of DenseNet-121 for 65 s, 2 pairs, scaled to 2.2 scans/s per pair | Seed 821 | 822 | 823 |
+|---|---|---|---|
+| Old: ResNet-18's p99; the slowest other DenseNet scan, s; the flood's results/s | 2.67; 14.4; 0.32 | 2.72; 13.0; 0.35 | 2.33; 21.2; 0.20 |
+| 1c916cd5 | 2.59; 10.7; 0.34 | 2.75; 13.7; 0.29 | 2.44; **24.1**; 0.17 |
+
+**These runs show no gain of the [preemptible supply](preemptible-supply.md)**, since idle cores do not reproduce the old release's 28.5 s. Seed 823 draws 19 live DenseNet scans where the mean is 8, and two of them miss 20 s in both releases.
+The pairs then served about 0.5 DenseNet scans/s, as in the other runs, so that miss is probably one of supply.
+
+| Saturated for 16 s, alone on the machine: scans/s; idle cores, % | Run 1 | 2 | 3 |
+|---|---|---|---|
+| Three small pairs, old | 5.88; 2.2 | 6.36; 1.7 | 7.05; 2.4 |
+| 1c916cd5 | 6.03; 5.9 | 6.32; 4.5 | 6.48; 4.6 |
+| One large pair, old | 6.85; 8.9 | 7.56; 9.3 | 7.55; 8.5 |
+| 1c916cd5 | 7.60; 7.6 | 7.67; 6.6 | 7.75; 7.5 |
+
+The old release's first run had a contended host. The small pairs' rates are within the old range, but their cores idle 2 to 4 points more in every run, which we did not explain. The large pair is 1 to 3% faster in the quiet runs.
+The yield points' own gain was not timed.
+
 ## Twelve pairs
 
 20 scans/s for 300 s with a deadline of 30 s. Two fleets ran at once, and exchanged the releases in each round. *New* is 1ffab35a.
