@@ -202,17 +202,29 @@ def test_explanation_of_a_failover_has_both_attempts_and_no_result(run_twinfer, 
                 assert {response.status for response in responses} == {200}
             return find_requests(gateway, "--patient-id", "1")
 
-        wait_until(lambda: {request["attempts"][0]["pair_id"] for request in evaluate_scans()} == {0, 1})
-        cluster.send_signal([SERVER], signal.SIGSTOP)
-        explanations = evaluate_scans()
-        cluster.send_signal([SERVER], signal.SIGCONT)
+        def select_latest_of_pair(explanations, pair_id):
+            return [each for each in explanations[-len(scans) :] if each["attempts"][0]["pair_id"] == pair_id]
+
+        def are_both_pairs_used():
+            explanations = evaluate_scans()
+            return all(select_latest_of_pair(explanations, pair_id) for pair_id in (0, 1))
+
+        def evaluate_with_failover():
+            """Returns None if the gateway has noticed the pause before it routed the first scan."""
+            wait_until(are_both_pairs_used)
+            cluster.send_signal([SERVER], signal.SIGSTOP)
+            explanations = evaluate_scans()
+            cluster.send_signal([SERVER], signal.SIGCONT)
+            return explanations if select_latest_of_pair(explanations, 0) else None
+
+        explanations = wait_until(evaluate_with_failover, 120)
         for explanation in explanations:
             latency_s = gateway.wait_for_result(explanation["request_id"])["latency_s"]
             stages_s = explanation["stages_s"]
             assert sum(stages_s.values()) - stages_s["intake"] == pytest.approx(latency_s, abs=1e-5)
             assert [attempt["error"] for attempt in explanation["attempts"]].count(None) == 1
         assert not any(word in json.dumps(explanations) for word in ["logit", "score", "finding"])
-        slow = max(explanations[-len(scans) :], key=lambda explanation: explanation["stages_s"]["retries"])
+        slow = max(select_latest_of_pair(explanations, 0), key=lambda explanation: explanation["stages_s"]["retries"])
         first, *_, last = slow["attempts"]
         assert (first["pair_id"], first["acceptance_s"], last["pair_id"], last["error"]) == (0, None, 1, None)
         output = gateway.run_requests_command("explain", "--request-id", slow["request_id"]).stdout
