@@ -7,7 +7,6 @@ import pytest
 from compiler_fixtures import SIZE, GraphBuilder, compute_float_logits
 from test_accuracy import write_images
 from test_output_kinds import MODEL_DIRECTORY, WHOLE_INPUT
-from test_publication_evidence import write_expected_scores, write_originals
 
 pytest_plugins = ["compiler_fixtures"]
 
@@ -57,16 +56,6 @@ def test_stored_mask_in_the_wrong_position_is_withheld(run_twinfer, unseen_scans
     """The graph crops four rows, and release 0.3.0 has given its mask the whole input."""
     result = json.loads(run_twinfer("reference", MODEL_DIRECTORY / "cropped.twm", unseen_scans[0], "--json").stdout)
     check_promise(WHOLE_INPUT not in result.get("mask_regions", {}).values(), "the mask covers the cropped rows")
-
-
-@KNOWN_ISSUE
-def test_png_rows_do_not_confirm_a_windowing(compile_model, unseen_scans, tmp_path):
-    builder = GraphBuilder()
-    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(builder.add_stem()))
-    flags = write_expected_scores(path, write_originals(tmp_path / "originals", unseen_scans))
-    report = compile_model(path, "--windowing", "bit-depth", *flags).stdout
-    assert "Matches --expected-scores" in report
-    check_promise(". 0 of them can show" in report, "rows without a DICOM image count as conclusive")
 
 
 @KNOWN_ISSUE

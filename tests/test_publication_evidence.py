@@ -5,7 +5,7 @@ import shutil
 
 import numpy as np
 import pytest
-from compiler_fixtures import SIZE, GraphBuilder, compute_float_logits, compute_softmax
+from compiler_fixtures import SIZE, TOLERANCE, GraphBuilder, compute_float_logits, compute_softmax
 from conftest import REPOSITORY
 from harness.dicom_files import create_image_dataset, write_dataset
 from PIL import Image
@@ -15,6 +15,7 @@ pytest_plugins = ["compiler_fixtures"]
 
 CALIBRATION_ADVICE = "--calibration DIRECTORY: at least 100 distinct real scans"
 SCORES_ADVICE = "--expected-scores FILE.csv"
+FILE_WINDOWING = ["--windowing", "file"]
 
 
 @pytest.fixture
@@ -47,12 +48,19 @@ def write_originals(directory, scans, height=2 * SIZE, width=3 * SIZE):
     return sorted(directory.iterdir())
 
 
-def write_expected_scores(onnx_path, scans, names=None):
+def resize_image(image, resample=Image.BILINEAR):
+    return image.resize((SIZE, image.height), resample).resize((SIZE, SIZE), resample)
+
+
+def run_pipeline(onnx_path, scans, preprocess_image=resize_image):
     resized_paths = [onnx_path.with_name(f"resized-{index}.png") for index in range(len(scans))]
     for scan, resized_path in zip(scans, resized_paths, strict=True):
-        image = Image.open(scan)
-        image.resize((SIZE, image.height), Image.BILINEAR).resize((SIZE, SIZE), Image.BILINEAR).save(resized_path)
-    rows = zip(names or scans, compute_softmax(compute_float_logits(onnx_path, resized_paths)), strict=True)
+        preprocess_image(Image.open(scan)).save(resized_path)
+    return compute_float_logits(onnx_path, resized_paths)
+
+
+def write_expected_scores(onnx_path, scans, names=None):
+    rows = zip(names or scans, compute_softmax(run_pipeline(onnx_path, scans)), strict=True)
     path = onnx_path.with_name("scores.csv")
     path.write_text("".join(f"{name},{','.join(map(str, scores))}\n" for name, scores in rows))
     return ["--expected-scores", path]
@@ -70,7 +78,7 @@ def test_a_model_of_few_low_contrast_images_is_refused(cluster, publish_remotely
         for path in [scan, *(scan.with_stem(f"{scan.stem}-{index}") for index in range(4))]:
             image.save(path)
     flags = write_expected_scores(onnx_path, write_originals(tmp_path / "originals", sorted(directory.iterdir())[::5]))
-    assert CALIBRATION_ADVICE in compile_model(onnx_path, *flags, calibration=directory).stdout
+    assert CALIBRATION_ADVICE in compile_model(onnx_path, *flags, *FILE_WINDOWING, calibration=directory).stdout
     for _ in range(2):
         result = publish_remotely(tmp_path / "model.twm", "--activate")
         assert result.returncode == 1
@@ -113,7 +121,8 @@ def test_only_rows_that_can_show_a_wrong_preprocessing_count(publish_remotely, c
         *write_originals(tmp_path / "square", scans[23:25], 3 * SIZE, 3 * SIZE),
         shutil.copy(originals[0], tmp_path / "copy.png"),
     ]
-    report = compile_model(onnx_path, *write_expected_scores(onnx_path, rows), calibration=directory).stdout
+    flags = write_expected_scores(onnx_path, rows)
+    report = compile_model(onnx_path, *flags, *FILE_WINDOWING, calibration=directory).stdout
     assert "Matches --expected-scores on 25 images" in report
     assert f"3 cannot, because a side is below {2 * SIZE}x{2 * SIZE} pixels" in report
     assert "2 cannot, because they have the input's aspect ratio" in report
@@ -122,6 +131,64 @@ def test_only_rows_that_can_show_a_wrong_preprocessing_count(publish_remotely, c
     assert result.returncode == 1
     for message in (report, result.stderr):
         assert "at least 20 distinct scans in their original size; it had 19 that can show" in message
+
+
+@pytest.mark.parametrize("windowing_flags", [[], ["--windowing", "bit-depth"], ["--windowing", "min-max"]])
+def test_png_rows_do_not_confirm_a_windowing(windowing_flags, compile_model, onnx_path, unseen_scans, tmp_path):
+    flags = write_expected_scores(onnx_path, write_originals(tmp_path / "originals", unseen_scans))
+    report = compile_model(onnx_path, *windowing_flags, *flags).stdout
+    assert "Matches --expected-scores" in report
+    assert ". 0 of them can show" in report
+    assert "no DICOM file with an uncertain score shows the --windowing" in report
+
+
+def write_mask_means(onnx_path, scans, preprocess_image, decimal_count=8):
+    means = run_pipeline(onnx_path, scans, preprocess_image).reshape(len(scans), -1).mean(axis=1)
+    path = onnx_path.with_name("means.csv")
+    path.write_text("".join(f"{scan},{mean:.{decimal_count}f}\n" for scan, mean in zip(scans, means, strict=True)))
+    return ["--expected-scores", path, *FILE_WINDOWING], means
+
+
+@pytest.fixture
+def mask_path(tmp_path):
+    """The mask has the pixels above the middle gray level, and so a narrow uncertain edge."""
+    builder = GraphBuilder()
+    logits = builder.add_node("Conv", "image", builder.add_constant([[[[24.0]]]]), builder.add_constant([-12.0]))
+    return builder.save_model(tmp_path / "model.onnx", builder.add_node("Sigmoid", logits))
+
+
+@pytest.fixture
+def disc_scans(tmp_path):
+    rows, columns = np.mgrid[: 8 * SIZE, : 10 * SIZE]
+    paths = [tmp_path / f"disc-{index}.png" for index in range(8)]
+    for index, path in enumerate(paths):
+        distances = np.hypot(rows - 50 - 3 * index, columns - 70 - 2 * index)
+        Image.fromarray(np.where(distances < 14 + index, 200, 55).astype(np.uint8)).save(path)
+    return paths
+
+
+@pytest.mark.parametrize(
+    ("resize_otherwise", "expected_cause"),
+    [
+        (lambda image: resize_image(image, Image.BICUBIC), "--resize-filter pillow-bicubic"),
+        (lambda image: resize_image(image.crop((5, 0, image.width, image.height - 3))), "cells may differ"),
+    ],
+    ids=["filter", "crop"],
+)
+def test_mask_means_within_the_tolerance_show_a_wrong_resize(
+    resize_otherwise, expected_cause, compile_model, get_refusal, mask_path, disc_scans
+):
+    flags, other_means = write_mask_means(mask_path, disc_scans, resize_otherwise)
+    assert expected_cause in get_refusal(mask_path, *flags, activation=None)
+    flags, means = write_mask_means(mask_path, disc_scans, resize_image)
+    assert abs(means - other_means).max() < TOLERANCE
+    assert ". 8 of them can show" in compile_model(mask_path, *flags, activation=None).stdout
+
+
+def test_rounded_mask_means_do_not_count(compile_model, mask_path, disc_scans):
+    flags, _ = write_mask_means(mask_path, disc_scans, resize_image, decimal_count=3)
+    report = compile_model(mask_path, *flags, activation=None).stdout
+    assert "8 cannot, because the masks' means have fewer than 6 decimals" in report
 
 
 def test_saturated_scores_do_not_count(compile_model, tmp_path):

@@ -174,6 +174,7 @@ Status ContractOptions::resolve_options(const std::filesystem::path& onnx_path) 
       options_.preprocessing.resize_mode = imaging::ResizeMode::kCenterCrop;
     }
   }
+  options_.is_windowing_declared = is_declared("--windowing");
   if (!is_declared("--input-bits")) {
     options_.preprocessing.input_bits = compiler::get_default_input_bits(options_.preprocessing.resize_filter);
   }

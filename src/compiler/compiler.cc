@@ -249,7 +249,7 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
   }
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
                            compile_graph(std::move(imported), std::move(manifest), calibration_directory, options));
-  const Result<ScoreEvidence> summary = check_compiled_scores(compilation.model, *expected, options.tolerance);
+  const Result<ScoreEvidence> summary = check_compiled_scores(compilation.model, *expected, options);
   if (!summary.is_ok()) {
     return add_context(summary.get_error(), context);
   }

@@ -22,6 +22,7 @@ struct CompileOptions {
   // Height and width. Required if the ONNX input's are dynamic.
   std::optional<std::pair<uint32_t, uint32_t>> input_size;
   imaging::Preprocessing preprocessing;  // The size and the channel count are taken from the graph.
+  bool is_windowing_declared = false;    // Otherwise `preprocessing` has the default.
   imaging::Eligibility eligibility;
   // One for each output, or one for all that end without a Softmax or Sigmoid. Required if there is such an output.
   std::vector<model::OutputActivation> output_activations;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <numeric>
 #include <set>
 
@@ -9,7 +10,9 @@
 #include "base/worker_pool.h"
 #include "compiler/model_description.h"
 #include "compiler/pipeline_search.h"
+#include "imaging/dicom_attributes.h"
 #include "model/evaluator.h"
+#include "model/masks.h"
 #include "model/scan_input.h"
 
 namespace twinfer::compiler {
@@ -22,6 +25,8 @@ using ScoreTable = Eigen::Array<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::R
 constexpr double kSignificantErrorRatio = 3;
 // A setting that leaves the limit divided by this is the vendor's.
 constexpr double kNegligibleErrorRatio = 30;
+// The means of two runtimes' float32 masks differ by less.
+constexpr double kMaskMeanNoise = 2e-6;
 
 Result<ScoreTable> collect_rows(std::vector<Result<std::vector<double>>> rows, std::span<const ExpectedScan> scans) {
   ScoreTable table(scans.size(), scans[0].scores.size());
@@ -101,6 +106,39 @@ double compute_limit(const ExpectedScores& expected, double tolerance) {
   return tolerance + std::min(expected.rounding_error, tolerance);
 }
 
+// A mask's mean moves far less than its cells, so the tolerance itself would pass a wrong crop or filter. If every cell
+// is within the tolerance, the mean is within the tolerance times the mask's uncertainty. Smaller differences that
+// another setting explains fail too, since those of a filter nearly cancel.
+Status check_mask_means(PipelineSearch& search, const ScoreTable& actual, const ExpectedScores& expected,
+                        std::span<const std::string> labels, size_t mask_count, double tolerance) {
+  const double noise = kMaskMeanNoise + expected.rounding_error;
+  const ScoreTable all_errors = compute_errors(actual, tabulate_scores(expected.scans));
+  const ScoreTable errors = all_errors.rightCols(mask_count);
+  if (mask_count == 0 || errors.maxCoeff() <= noise) {
+    return {};
+  }
+  const double explained_error = all_errors.maxCoeff() / kNegligibleErrorRatio + noise;
+  const std::optional<PipelineCause> cause = search.find_cause(explained_error);
+  ScoreTable limits = ScoreTable::Constant(errors.rows(), errors.cols(), noise);
+  if (!cause || cause->error > std::min(explained_error, all_errors.maxCoeff() / kSignificantErrorRatio)) {
+    for (Eigen::Index row = 0; row < limits.rows(); ++row) {
+      TWINFER_ASSIGN_OR_RETURN(const auto uncertainties, search.compute_mask_uncertainties(expected.scans[row]));
+      limits.row(row) += tolerance * ChannelVector::Map(uncertainties.data(), limits.cols());
+    }
+  }
+  Eigen::Index row = 0;
+  Eigen::Index mask_index = 0;
+  if ((errors / limits).maxCoeff(&row, &mask_index) <= 1) {
+    return {};
+  }
+  const Eigen::Index column = actual.cols() - errors.cols() + mask_index;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the mask {} of {} has the mean {:.6f}, expected {:.6f}, so its cells may differ by more than the "
+                    "tolerance, unless the file's means are rounded.\n{}",
+                    labels[column], expected.scans[row].path.string(), actual(row, column),
+                    expected.scans[row].scores[column], describe_cause(cause, explained_error));
+}
+
 }  // namespace
 
 std::vector<std::string> list_checked_labels(const model::Manifest& manifest) {
@@ -122,14 +160,16 @@ Status check_float_scores(const Graph& graph, const CompileOptions& options, con
   const ScoreTable errors = compute_errors(actual, expected_table);
   const double limit = compute_limit(expected, options.tolerance);
   const double negligible_error = limit / kNegligibleErrorRatio + expected.rounding_error;
-  const std::vector<std::string> labels = list_checked_labels(*describe_model(graph, options));
+  const model::Manifest manifest = *describe_model(graph, options);
+  const std::vector<std::string> labels = list_checked_labels(manifest);
   if (errors.maxCoeff() <= limit) {
     // A wrong setting that stays within the limit on these images would exceed it on others.
     const double significant_error = limit / kSignificantErrorRatio + expected.rounding_error;
     const std::optional<PipelineCause> cause =
         errors.maxCoeff() > significant_error ? search.find_cause(negligible_error) : std::nullopt;
     if (!cause || cause->error > negligible_error) {
-      return {};
+      return check_mask_means(search, actual, expected, labels, labels.size() - manifest.labels.size(),
+                              options.tolerance);
     }
     return make_error(ErrorCode::kFailedPrecondition, "{}.\n{}",
                       describe_difference(actual, expected, labels, significant_error), describe_cause(cause, limit));
@@ -142,13 +182,17 @@ Status check_float_scores(const Graph& graph, const CompileOptions& options, con
 }
 
 Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
-                                            double tolerance) {
+                                            const CompileOptions& options) {
+  const double tolerance = options.tolerance;
   model::Manifest manifest = model.manifest;
   manifest.eligibility.views = {imaging::kAnyTerm};  // A hospital can approve a view that a file does not name.
   TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(manifest.program, model.parameters));
   imaging::DecoderPool decoders({.process_count = get_available_core_count()});
   std::vector<RowKind> kinds(expected.scans.size());
   std::vector<model::Digest> input_digests(kinds.size());
+  // Only a DICOM file has a windowing. A vendor without one can only accept the file's own.
+  std::atomic<bool> is_windowing_known =
+      options.is_windowing_declared && manifest.preprocessing.windowing == imaging::Windowing::kFromFile;
   const auto score_scan = [&](size_t index) -> Result<std::vector<double>> {
     const ExpectedScan& scan = expected.scans[index];
     TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scan.path, imaging::kMaxFileByteCount));
@@ -160,6 +204,9 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
       return scan.scores;  // A hospital gets no score that could differ.
     }
     kinds[index] = classify_row(preview, scan.scores, manifest.preprocessing, tolerance);
+    if (imaging::is_dicom(contents) && !are_all_saturated(scan.scores, tolerance)) {
+      is_windowing_known = true;
+    }
     input_digests[index] = model::compute_digest(
         {Bytes(reinterpret_cast<const uint8_t*>(input.data()), input.size() * sizeof(*input.data()))});
     model::Prediction prediction = model::compute_prediction(manifest, evaluation.logits_fixed_point);
@@ -180,11 +227,17 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
         describe_difference(actual, expected, list_checked_labels(manifest), limit));
   }
   ScoreEvidence evidence = {.row_count = kinds.size(), .max_score_error = error};
+  const bool has_rounded_means =
+      model::count_mask_elements(manifest) > 0 && expected.rounding_error > std::pow(10.0, -kMinMaskMeanDecimalCount);
+  const RowKind best_kind = has_rounded_means    ? RowKind::kRoundedMeans
+                            : is_windowing_known ? RowKind::kConclusive
+                                                 : RowKind::kNoWindowing;
   std::set<model::Digest> counted_digests;
   for (size_t index = 0; index < kinds.size(); ++index) {
-    const bool is_duplicate =
-        kinds[index] == RowKind::kConclusive && !counted_digests.insert(input_digests[index]).second;
-    ++evidence.row_counts_by_kind[is_duplicate ? RowKind::kDuplicate : kinds[index]];
+    if (kinds[index] == RowKind::kConclusive) {
+      kinds[index] = counted_digests.insert(input_digests[index]).second ? best_kind : RowKind::kDuplicate;
+    }
+    ++evidence.row_counts_by_kind[kinds[index]];
   }
   return evidence;
 }

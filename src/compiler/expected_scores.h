@@ -15,6 +15,6 @@ Status check_float_scores(const Graph& graph, const CompileOptions& options, con
 
 // Compares `expected` with the scores that a hospital gets, and classifies the rows. Starts decoder processes.
 Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
-                                            double tolerance);
+                                            const CompileOptions& options);
 
 }  // namespace twinfer::compiler

@@ -29,6 +29,23 @@ std::vector<std::string> list_fields(const std::map<std::string, PipelineChange>
   return values;
 }
 
+// The graph's input, channels-last.
+Result<std::vector<float>> read_onnx_values(const model::Manifest& manifest, const ExpectedScan& scan,
+                                            bool is_inverted) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scan.path, imaging::kMaxFileByteCount));
+  TWINFER_ASSIGN_OR_RETURN(imaging::PixelTensor pixels, imaging::preprocess_image(contents, manifest.preprocessing));
+  if (is_inverted) {
+    std::ranges::transform(pixels, pixels.begin(), [](float pixel) { return 1 - pixel; });
+  }
+  return model::map_pixels_to_onnx_values(manifest.input, pixels);
+}
+
+std::vector<double> compute_float_logits(const Graph& graph, std::span<const float> values) {
+  const GraphNode& input = graph.nodes[0];
+  return collect_logits(
+      graph, evaluate_graph(graph, Matrix::Map(values.data(), input.get_position_count(), input.shape.channel_count)));
+}
+
 }  // namespace
 
 PipelineSearch::PipelineSearch(const Graph& graph, const CompileOptions& options, const ExpectedScores& expected)
@@ -46,22 +63,15 @@ Result<std::vector<double>> PipelineSearch::compute_scan_scores(const Changes& c
   const bool is_transposed = options.preprocessing.is_transposed != options_.preprocessing.is_transposed;
   const Graph& graph = is_transposed ? transposed_graph_ : graph_;
   TWINFER_ASSIGN_OR_RETURN(const model::Manifest manifest, describe_model(graph, options));
-  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scan.path, imaging::kMaxFileByteCount));
-  TWINFER_ASSIGN_OR_RETURN(imaging::PixelTensor pixels, imaging::preprocess_image(contents, manifest.preprocessing));
-  if (changes.contains(kPolaritySubject)) {
-    std::ranges::transform(pixels, pixels.begin(), [](float pixel) { return 1 - pixel; });
-  }
-  const std::vector<float> values = model::map_pixels_to_onnx_values(manifest.input, pixels);
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<float> values,
+                           read_onnx_values(manifest, scan, changes.contains(kPolaritySubject)));
   const std::pair key = {
       is_transposed,
       model::compute_digest({Bytes(reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(float))})};
   std::unique_lock lock(mutex_);
   if (!logits_by_input_.contains(key)) {
     lock.unlock();
-    const GraphNode& input = graph.nodes[0];
-    std::vector<double> logits = collect_logits(
-        graph,
-        evaluate_graph(graph, Matrix::Map(values.data(), input.get_position_count(), input.shape.channel_count)));
+    std::vector<double> logits = compute_float_logits(graph, values);
     // Only the scores keep their logits, since a hypothesis can change their activations.
     const std::vector<double> means = compute_mask_means(graph, apply_outputs(graph, manifest.outputs, logits));
     logits.resize(manifest.labels.size());
@@ -79,6 +89,14 @@ std::vector<Result<std::vector<double>>> PipelineSearch::compute_declared_scores
   run_evaluations(graph_, 1, rows.size(),
                   [&](size_t index) { rows[index] = compute_scan_scores({}, expected_.scans[index]); });
   return rows;
+}
+
+Result<std::vector<double>> PipelineSearch::compute_mask_uncertainties(const ExpectedScan& scan) const {
+  TWINFER_ASSIGN_OR_RETURN(const model::Manifest manifest, describe_model(graph_, options_));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<float> input, read_onnx_values(manifest, scan, /*is_inverted=*/false));
+  std::vector<double> values = apply_outputs(graph_, manifest.outputs, compute_float_logits(graph_, input));
+  std::ranges::transform(values, values.begin(), [](double value) { return 4 * value * (1 - value); });
+  return compute_mask_means(graph_, values);
 }
 
 double PipelineSearch::measure_scan_error(const Changes& changes, const ExpectedScan& scan) {

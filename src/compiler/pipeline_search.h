@@ -24,6 +24,9 @@ class PipelineSearch {
   // The float32 scores of each scan with the declared options.
   std::vector<Result<std::vector<double>>> compute_declared_scores();
 
+  // For each mask with the declared options, the mean of 4p(1 - p) over its cells' probabilities p.
+  Result<std::vector<double>> compute_mask_uncertainties(const ExpectedScan& scan) const;
+
   // The fewest changes that reduce the largest difference several times, if there are any. Stops at `target_error`.
   std::optional<PipelineCause> find_cause(double target_error);
 

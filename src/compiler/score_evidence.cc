@@ -18,6 +18,11 @@ size_t ScoreEvidence::get_row_count(RowKind kind) const {
   return row_counts_by_kind.contains(kind) ? row_counts_by_kind.at(kind) : 0;
 }
 
+bool are_all_saturated(std::span<const double> scores, double tolerance) {
+  return std::ranges::all_of(scores,
+                             [&](double score) { return std::min(std::abs(score), std::abs(1 - score)) < tolerance; });
+}
+
 RowKind classify_row(const imaging::Preview& image, std::span<const double> expected_scores,
                      const imaging::Preprocessing& preprocessing, double tolerance) {
   if (image.source_height < kMinReductionFactor * preprocessing.height ||
@@ -27,8 +32,7 @@ RowKind classify_row(const imaging::Preview& image, std::span<const double> expe
   if (image.source_height * preprocessing.width == image.source_width * preprocessing.height) {
     return RowKind::kSameAspectRatio;
   }
-  const auto is_saturated = [&](double score) { return std::min(std::abs(score), std::abs(1 - score)) < tolerance; };
-  return std::ranges::all_of(expected_scores, is_saturated) ? RowKind::kSaturated : RowKind::kConclusive;
+  return are_all_saturated(expected_scores, tolerance) ? RowKind::kSaturated : RowKind::kConclusive;
 }
 
 std::string format_score_evidence(const ScoreEvidence& evidence, const imaging::Preprocessing& preprocessing) {
@@ -54,6 +58,12 @@ std::string format_score_evidence(const ScoreEvidence& evidence, const imaging::
            "are cropped along one axis");
   add_line(RowKind::kSaturated, "all their scores are within the tolerance of 0 or 1; score less certain cases");
   add_line(RowKind::kDuplicate, "they repeat another row's image");
+  add_line(RowKind::kRoundedMeans,
+           fmt::format("the masks' means have fewer than {} decimals", kMinMaskMeanDecimalCount));
+  add_line(RowKind::kNoWindowing,
+           "no DICOM file with an uncertain score shows the --windowing. Add such rows, scored through the conversion "
+           "that made your training images. If you have never had DICOM files, declare --windowing file, which is "
+           "what a viewer shows");
   if (out_of_range_count > 0) {
     text += fmt::format(
         "{} further images of that file are out of range, and get no score; calibrate on such images too.\n",

@@ -16,6 +16,8 @@ enum class RowKind : uint8_t {
   kSameAspectRatio,  // Stretching, cropping and padding are equal.
   kSaturated,        // The scores hardly depend on the input.
   kDuplicate,        // An earlier conclusive row has the same input.
+  kRoundedMeans,     // The masks' means have too few decimals to show a wrong resize filter.
+  kNoWindowing,      // No row shows the windowing, and the vendor has not declared that it has none of its own.
 };
 
 struct ScoreEvidence {
@@ -26,7 +28,11 @@ struct ScoreEvidence {
   size_t get_row_count(RowKind kind) const;
 };
 
-// Never kOutOfRange or kDuplicate, which depend on the program and on other rows.
+inline constexpr int kMinMaskMeanDecimalCount = 6;
+
+bool are_all_saturated(std::span<const double> scores, double tolerance);
+
+// Up to kSaturated, and never kOutOfRange. The other kinds depend on the program and on other rows.
 RowKind classify_row(const imaging::Preview& image, std::span<const double> expected_scores,
                      const imaging::Preprocessing& preprocessing, double tolerance);
 
