@@ -74,6 +74,5 @@ limited the drain. Half of the new scans were late, as a third or more were befo
 - **A refused attempt can still use a bundle**, if its proposal was in transit. A refusal promises that nothing is computed on the attempt, so its share is replaced by public values. The wire checkers
   cannot see that and exempt these refusals, and `ScanOfARefusedAttemptDoesNotDependOnItsShares` covers them. The first version left such attempts unanswered, which [was wrong](bugs/resumption-answers-old-attempt.md).
 - **Unacknowledged messages** are outside the memory account, like the socket buffers that they duplicate. Above 1/32 of `memory_limit_mib` they are dropped, which only makes a resumption fail until the partner has them.
-- **A draining follower takes no resumption.** If its drain begins during a cut of over 1.25 s, the leader may give up connections that would have recovered, and accepted attempts then fail.
 
 The [independent review](tail-single-use-review.md) has further objections.

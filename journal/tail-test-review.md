@@ -65,7 +65,7 @@ No existing fault test lost a seed or part of its workload. Two existing asserti
 4. **The limit for a duplicate is twice the product's**, which is 2 MiB plus one second of the link's recent rate. So it also excuses scans of 3.0 and 3.9 MiB at 2 Mbit/s, whose duplicate takes 13 to 16 s.
    A second attempt of a small scan is right. Allow it up to `kMinDuplicateBytes` plus one second of `bandwidth_mbit_s`, and correct the comment of `check_transfers`.
 5. **Random scenarios stall no connection in a cut of 3 to 5 s**, nor in a shorter one below 16 MiB, because the checker would then forbid a failed attempt. Those are the cuts that TCP's backoff prolongs, and the
-   manual says that an attempt fails only if a fault outlasts `session_timeout_s`. Remove the exclusion. What then fails needs a fix, or an expected failure and a known issue. So does the [drain during a cut](session-resumption.md#cost).
+   manual says that an attempt fails only if a fault outlasts `session_timeout_s`. Remove the exclusion. What then fails needs a fix, or an expected failure and a known issue. So does the [drain during a cut](bugs/drain-during-cut-fails-attempts.md).
 6. **`PauseDoesNotLowerTheEstimatedRate`** says that the penalty ends without a further scan. Check that in a second run: after 10 s without load, it must be below 10 ms.
 7. **`FollowsASlowerPath...`** needs its path of 0.9 and a bound on the peak delay again. If the pacer cannot meet them, the journal must say so, with the values.
 8. **Two deleted known issues are partly open.** In an overload with a deadline of at most 15 s, late requests still expire while newer ones succeed, by design, and up to 8 requests may still expire after a cut near the capacity.

@@ -202,7 +202,7 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
                                    config_.node.identity.name, peer.to_string());
     spdlog::warn("{}", error.message);
     send_connection_error(*connection, error);
-  } else if (connector_ != nullptr) {
+  } else {
     connector_->accept_connection(std::move(connection));
   }
 }
@@ -246,9 +246,7 @@ void Server::start_session(Handshake handshake) {
   placement_.update_assignment();
   session_ = std::make_unique<Session>(context_, usage_recorder_, std::move(handshake), [this](const Error& reason) {
     destroy_session();
-    if (connector_ != nullptr) {
-      connector_->handle_failure(reason);
-    }
+    connector_->handle_failure(reason);
   });
 }
 
@@ -266,7 +264,7 @@ Status Server::check_readiness() const {
   if (config_.node.cluster.pairs[config_.location.pair_index].is_draining) {
     return make_error(ErrorCode::kUnavailable, "the pair is draining");
   }
-  if (connector_ == nullptr) {
+  if (connector_->is_draining()) {
     return make_error(ErrorCode::kUnavailable, "the server is shutting down");
   }
   if (session_ == nullptr) {
@@ -386,7 +384,7 @@ Duration Server::get_drain_timeout() const {
 }
 
 void Server::start_draining(Task on_drained) {
-  connector_.reset();
+  connector_->start_draining();
   if (session_ != nullptr) {
     session_->start_draining();
   }

@@ -96,7 +96,7 @@ class Server {
   UsageReplicator usage_replicator_{context_.loop, context_.network, config_.node, usage_recorder_};
   ClientService client_service_;
   MonitorService monitor_service_{context_, client_service_, usage_recorder_};
-  std::unique_ptr<Connector> connector_;  // Null during a drain.
+  std::unique_ptr<Connector> connector_;
   std::unique_ptr<Session> session_;
   // Those of the last session or of preload_weights(), so that the next session starts without the disk.
   std::vector<std::shared_ptr<const model_store::ServedModel>> retained_weights_;

@@ -119,7 +119,18 @@ void Connector::accept_connection(std::unique_ptr<transport::Connection> connect
   add_pending_connection(std::move(connection));
 }
 
+void Connector::start_draining() {
+  is_draining_ = true;
+  lifetime_.cancel_callbacks();
+  if (server_.is_leader()) {
+    pending_connections_.clear();
+  }
+}
+
 void Connector::handle_failure(const Error& error) {
+  if (is_draining_) {
+    return;
+  }
   if (error.message != last_failure_.message) {
     spdlog::warn("no session: {}", error.message);
   }
@@ -241,6 +252,9 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
   if (message.has_resumption() && !server_.is_leader()) {
     const Status status = callbacks_.on_resumption(message.resumption(), connection);
     return status.is_ok() ? status : send_refusal(*connection, status.get_error());
+  }
+  if (is_draining_) {
+    return send_refusal(*connection, make_error(ErrorCode::kUnavailable, "the server is shutting down"));
   }
   if (message.has_session_error()) {
     const Error error = decode_error(message.session_error());

@@ -44,6 +44,9 @@ class Connector final : private PeerConnection::Receiver {
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   // Notes why there is no session. The leader dials again.
   void handle_failure(const Error& error);
+  // No further session starts. The current one still gets its data connections and resumptions.
+  void start_draining();
+  bool is_draining() const { return is_draining_; }
   const Error& get_last_failure() const { return last_failure_; }
 
  private:
@@ -77,6 +80,7 @@ class Connector final : private PeerConnection::Receiver {
   TimePoint last_handshake_time_;
   Duration backoff_{};
   bool is_second_copy_ = false;  // The cause of the last refusal.
+  bool is_draining_ = false;
   Lifetime lifetime_;
 };
 

@@ -178,7 +178,7 @@ TEST_P(ResumptionTest, DrainDuringTheCutEndsAtTheSessionTimeout) {
   }
 }
 
-TEST_P(ResumptionTest, DISABLED_FollowersDrainDuringAShortCutFailsNoAcceptedAttempt) {
+TEST_P(ResumptionTest, FollowersDrainDuringAShortCutFailsNoAcceptedAttempt) {
   start_filled_pair();
   const AttemptHistory& history = hospital_->get_history(submit_scan());
   run_for(70ms);

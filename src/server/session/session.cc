@@ -111,7 +111,7 @@ void Session::handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnec
   link_.handle_join(join, std::move(connection));
 }
 
-// Clients need not wait for a resumption, and a draining server accepts none.
+// Clients need not wait for a resumption, and a draining server has no use for one after their attempts have failed.
 void Session::handle_timeout(const Error& reason) {
   if (is_draining_ || !link_.can_resume()) {
     end_session(reason);
