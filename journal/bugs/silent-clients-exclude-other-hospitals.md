@@ -14,6 +14,4 @@ The script's healthy hospital waited 46 s before and 1 s after (one run each, on
 
 **Cost.** After a refusal, one system call per download and poll. A client that is paused for 10 s in that period loses its unsent results.
 
-**Left.** By reading, an upload that stalls keeps its part of the input budget in the same way, until the timeout for silence inside a message (30 to 60 s). It was not reproduced.
-
 **Tests.** `OutputBudgetTest.FullBudgetClosesStalledDownloadsAndKeepsSlowOnes`, which fails without the fix, `StalledDownloadResumesIfNoAttemptWasRefused`, and the script.

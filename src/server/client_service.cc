@@ -25,7 +25,7 @@ constexpr size_t kMaxDescriptionBytes = 1024;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kFollowerReportInterval = 400ms;
 // Equals PairChannel::kDisconnectTimeout, after which a client itself closes a connection on which no byte arrives.
-constexpr Duration kDownloadStallTimeout = 10s;
+constexpr Duration kTransferStallTimeout = 10s;
 
 Error make_unread_error() {
   return make_error(ErrorCode::kResourceExhausted, "more than {} bytes of responses are unread",
@@ -232,25 +232,35 @@ void ClientService::close_slow_transfers() {
   }
 }
 
-// Runs only while a refused hospital may be waiting for `output_budget_`, as in ReceiveBudget::expire_waiters().
-void ClientService::close_stalled_downloads() {
+Duration ClientService::TransferProgress::measure_stall(uint64_t current_byte_count, TimePoint now) {
+  if (std::exchange(byte_count, current_byte_count) != current_byte_count) {
+    time = now;
+  }
+  return now - time;
+}
+
+// A transfer without progress loses its reservation only while a refused hospital may be waiting for that budget.
+void ClientService::close_stalled_transfers() {
   const TimePoint now = server_.loop.get_time();
-  if (!output_refusal_time_ || now - *output_refusal_time_ > wire::kMaxTransferDuration) {
+  const bool checks_uploads = receive_budget_->has_recent_refusal();
+  const bool checks_downloads = output_budget_->has_recent_refusal();
+  if (!checks_uploads && !checks_downloads) {
     return;
   }
   for (auto next = clients_.begin(); next != clients_.end();) {
     auto& [client_id, client] = *next++;
-    if (client.queued_outputs.empty()) {
-      continue;
-    }
-    if (const uint64_t byte_count = client.connection->read_delivered_byte_count();
-        client.delivered_byte_count != byte_count) {
-      client.delivered_byte_count = byte_count;
-      client.delivery_time = now;
-    } else if (now - client.delivery_time >= kDownloadStallTimeout) {
+    const transport::ReceiveProgress upload = client.connection->get_receive_progress();
+    const bool is_upload_stalled =
+        checks_uploads && upload.is_inside_payload &&
+        client.upload_progress.measure_stall(upload.payload_byte_count, now) >= kTransferStallTimeout;
+    const bool is_download_stalled =
+        checks_downloads && !client.queued_outputs.empty() &&
+        client.download_progress.measure_stall(client.connection->read_delivered_byte_count(), now) >=
+            kTransferStallTimeout;
+    if (is_upload_stalled || is_download_stalled) {
       close_client(uint64_t{client_id},
-                   make_error(ErrorCode::kDeadlineExceeded, "no byte of an output share was delivered for {} s",
-                              to_seconds(kDownloadStallTimeout)));
+                   make_error(ErrorCode::kDeadlineExceeded, "no byte of an {} share was delivered for {} s",
+                              is_upload_stalled ? "input" : "output", to_seconds(kTransferStallTimeout)));
     }
   }
 }
@@ -520,7 +530,6 @@ Status ClientService::reserve_attempt(Responder& responder, const model_store::S
       responder.get_hospital_name(),
       model::get_output_element_count(model.version->manifest.program) * sizeof(uint32_t));
   if (output_reservation == nullptr) {
-    output_refusal_time_ = server_.loop.get_time();
     return make_error(ErrorCode::kResourceExhausted, "the server holds too many unsent output shares");
   }
   responder.set_reservations(share.payload_reservation, std::move(output_reservation));
@@ -563,7 +572,7 @@ void ClientService::broadcast_load() {
   server_.loop.post_after(poll_interval, lifetime_.bind_callback([this] { broadcast_load(); }));
   close_slow_readers();
   close_slow_transfers();
-  close_stalled_downloads();
+  close_stalled_transfers();
   answer_usage_flushes();
   const wire::LoadReport report = callbacks_.report_load();
   if (supply_monitor_.update_versions(server_.catalog, report, callbacks_.get_supply_state, server_.loop.get_time())) {

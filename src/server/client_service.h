@@ -58,6 +58,13 @@ class ClientService {
     size_t byte_count = 0;
     std::shared_ptr<void> reservation;
   };
+  struct TransferProgress {
+    // Returns the time since the first call with this `current_byte_count`.
+    Duration measure_stall(uint64_t current_byte_count, TimePoint now);
+
+    std::optional<uint64_t> byte_count;
+    TimePoint time;
+  };
   struct Client {
     std::unique_ptr<transport::Connection> connection;
     std::map<AttemptId, OpenAttempt> open_attempts;
@@ -65,9 +72,8 @@ class ClientService {
     // No later than one poll before the start of the incomplete input share, and of the first queued output share.
     TimePoint upload_start_time;
     TimePoint download_start_time;
-    // The last result of Connection::read_delivered_byte_count(), and the time at which it was first read.
-    std::optional<uint64_t> delivered_byte_count;
-    TimePoint delivery_time;
+    TransferProgress upload_progress;
+    TransferProgress download_progress;
     std::optional<wire::ClientDescription> description;
     bool has_pending_versions = false;  // Only a gateway reports them.
     // Of the last usage flush, until it is answered: its id, and the result of UsageRecorder::request_write().
@@ -92,7 +98,7 @@ class ClientService {
   size_t count_unreserved_bytes(Client& client) const;
   void close_slow_readers();
   void close_slow_transfers();
-  void close_stalled_downloads();
+  void close_stalled_transfers();
   void answer_usage_flushes();
   void send_load(uint64_t client_id, const wire::LoadReport& report);
   void broadcast_load();
@@ -103,7 +109,6 @@ class ClientService {
   Callbacks callbacks_;
   std::shared_ptr<ReceiveBudget> receive_budget_;  // From a share's first byte to its attempt's acceptance.
   std::shared_ptr<ReceiveBudget> output_budget_;   // From an attempt's arrival until the kernel has its output share.
-  std::optional<TimePoint> output_refusal_time_;   // Of the last attempt that `output_budget_` refused.
   std::map<uint64_t, Client> clients_;
   std::map<std::string, Hospital> hospitals_;  // By organisation.
   uint64_t next_client_id_ = 0;

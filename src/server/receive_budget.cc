@@ -22,6 +22,7 @@ std::shared_ptr<void> ReceiveBudget::reserve_share(const std::string& hospital_n
   const size_t claimed_bytes =
       waiter != waiters_.begin() && waiters_.front().byte_count <= byte_count ? waiters_.front().byte_count : 0;
   if (reserved_bytes_ + claimed_bytes + held_bytes + 2 * byte_count > limit_bytes_) {
+    refusal_time_ = time_;
     if (waiter != waiters_.end()) {
       waiter->refusal_time = time_;
     } else if (held_bytes == 0 && 2 * byte_count <= limit_bytes_) {
@@ -45,6 +46,11 @@ void ReceiveBudget::expire_waiters(TimePoint now) {
   const std::lock_guard lock(mutex_);
   time_ = now;
   std::erase_if(waiters_, [&](const Waiter& waiter) { return now - waiter.refusal_time > wire::kMaxTransferDuration; });
+}
+
+bool ReceiveBudget::has_recent_refusal() {
+  const std::lock_guard lock(mutex_);
+  return refusal_time_ && time_ - *refusal_time_ <= wire::kMaxTransferDuration;
 }
 
 }  // namespace twinfer::server

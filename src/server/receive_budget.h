@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/event_loop.h"
@@ -23,6 +24,8 @@ class ReceiveBudget : public std::enable_shared_from_this<ReceiveBudget> {
   std::shared_ptr<void> reserve_share(const std::string& hospital_name, size_t byte_count);
   // Ends the turn of each hospital that has not tried again within wire::kMaxTransferDuration. Called periodically.
   void expire_waiters(TimePoint now);
+  // Whether a share did not fit within that time, so that its hospital may still be waiting.
+  bool has_recent_refusal();
 
  private:
   struct Waiter {
@@ -37,6 +40,7 @@ class ReceiveBudget : public std::enable_shared_from_this<ReceiveBudget> {
   size_t reserved_bytes_ = 0;
   std::map<std::string, size_t> hospital_bytes_;
   std::deque<Waiter> waiters_;  // In the order of their first refusals.
+  std::optional<TimePoint> refusal_time_;
   TimePoint time_;              // Of the last expire_waiters().
 };
 
