@@ -112,8 +112,9 @@ def test_connections_close_before_the_last_mask_is_printed(twinfer_binary, start
     assert (process.returncode, json.loads(output)["status"]) == (0, "succeeded")
 
 
+@pytest.mark.parametrize("wrapper", [[], ["prlimit", "--fsize=4096"]], ids=["default", "file_size_limit"])
 def test_no_scan_waits_behind_a_backlog_of_unprinted_masks(
-    twinfer_binary, run_twinfer, start_cluster, write_model, tmp_path
+    twinfer_binary, run_twinfer, start_cluster, write_model, tmp_path, wrapper
 ):
     """The output's size depends on the results, so a wait for its reader shows the servers something of them."""
     model, scans = write_model("masks", SEED), [tmp_path / f"{index}.png" for index in range(20)]
@@ -121,7 +122,7 @@ def test_no_scan_waits_behind_a_backlog_of_unprinted_masks(
         Image.fromarray(draw_spots(SIZE, SIZE, (0.3, 0.6), (0.7, 0.2 + index / 40))).save(scan)
     with start_cluster(dealers=2, round_trip_ms=0) as cluster:
         cluster.publish_model(model)
-        command = [twinfer_binary, "infer", *scans, "--cluster", cluster.file, "--model", "segmentation"]
+        command = [*wrapper, twinfer_binary, "infer", *scans, "--cluster", cluster.file, "--model", "segmentation"]
         command += ["--concurrency=1", "--deadline-s=120", "--json"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             try:

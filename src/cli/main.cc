@@ -6,6 +6,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/snapshot_detector.h"
 #include "cli/command.h"
 #include "ring/instruction_set.h"
 
@@ -27,7 +28,10 @@ int run_program(int argument_count, char** arguments) {
   const rlimit no_core_dump{0, 0};
   TWINFER_CHECK(setrlimit(RLIMIT_CORE, &no_core_dump) == 0);
   TWINFER_CHECK(prctl(PR_SET_DUMPABLE, 0) == 0);  // The kernel ignores the limit if core_pattern names a program.
+  // A write to a closed pipe or beyond RLIMIT_FSIZE then fails like any other.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  twinfer::get_snapshot_detector();  // Reads the generation before any secret is drawn.
   select_bundled_dicom_dictionary();
   spdlog::set_default_logger(spdlog::stderr_color_mt("twinfer"));
 

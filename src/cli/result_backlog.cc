@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 
+#include "model/digest.h"
 #include "ring/range.h"
 
 namespace twinfer::cli {
@@ -14,12 +15,8 @@ namespace {
 constexpr size_t kSpillBlockBytes = 4096;
 constexpr size_t kSpillBlockWordCount = kSpillBlockBytes / sizeof(int64_t);
 
-uint64_t sum_logits(std::span<const int64_t> logits) {
-  uint64_t sum = 0;
-  for (const int64_t logit : logits) {
-    sum += static_cast<uint64_t>(logit);
-  }
-  return sum;
+model::Digest digest_logits(std::span<const int64_t> logits) {
+  return model::compute_digest({Bytes(reinterpret_cast<const uint8_t*>(logits.data()), logits.size_bytes())});
 }
 
 }  // namespace
@@ -29,7 +26,7 @@ struct ResultBacklog::Entry {
   std::vector<int64_t> logits;  // Empty once they are in the file or taken.
   std::optional<uint64_t> byte_offset;
   size_t logit_count = 0;
-  uint64_t checksum = 0;
+  model::Digest digest{};
 };
 
 ResultBacklog::ResultBacklog(std::filesystem::path temporary_directory, Executor& writer)
@@ -83,7 +80,7 @@ void ResultBacklog::spill_entry(Entry& entry) {
       static_cast<ssize_t>(byte_count)) {
     entry.byte_offset = byte_offset;
     entry.logit_count = entry.logits.size();
-    entry.checksum = sum_logits(std::exchange(entry.logits, {}));
+    entry.digest = digest_logits(std::exchange(entry.logits, {}));
   }
 }
 
@@ -101,7 +98,7 @@ Result<std::vector<int64_t>> ResultBacklog::take_logits(Entry& entry) {
   fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, byte_offset,
             static_cast<off_t>(ring::divide_rounding_up(byte_count, kSpillBlockBytes) * kSpillBlockBytes));
   apply_key_stream(*entry.byte_offset, logits);
-  if (!is_read || sum_logits(logits) != entry.checksum) {
+  if (!is_read || digest_logits(logits) != entry.digest) {
     return make_error(ErrorCode::kIoFailure, "the result's temporary file in {} is unreadable or corrupt",
                       temporary_directory_.string());
   }

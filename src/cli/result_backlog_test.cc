@@ -83,5 +83,20 @@ TEST_F(ResultBacklogTest, ReturnsNoCorruptLogits) {
               IsError(ErrorCode::kIoFailure, "corrupt"));
 }
 
+// The two flips cancel in a sum of the words.
+TEST_F(ResultBacklogTest, ReturnsNoLogitsWithTwoFlippedSignBits) {
+  fill_backlog();
+  const int descriptor = open(find_backlog_file().c_str(), O_RDWR | O_CLOEXEC);
+  std::array<uint64_t, 2> words{};
+  ASSERT_EQ(pread(descriptor, words.data(), sizeof(words), 0), sizeof(words));
+  for (uint64_t& word : words) {
+    word ^= uint64_t{1} << 63;
+  }
+  ASSERT_EQ(pwrite(descriptor, words.data(), sizeof(words), 0), sizeof(words));
+  close(descriptor);
+  EXPECT_THAT(backlog_.take_logits(*entries_[ResultBacklog::kMaxResidentCount]),
+              IsError(ErrorCode::kIoFailure, "corrupt"));
+}
+
 }  // namespace
 }  // namespace twinfer::cli
