@@ -59,7 +59,9 @@ void Attempt::send_refusal(const Error& error, Duration retry_delay) {
 
 RingArray Attempt::send_acceptance() {
   acceptance_time_ = server_.loop.get_time();
-  server_.metrics.queue_seconds.Observe(to_seconds(*acceptance_time_ - request_.arrival_time));
+  if (!is_answered_) {
+    server_.metrics.queue_seconds.Observe(to_seconds(*acceptance_time_ - request_.arrival_time));
+  }
   client_->release_queue_quota();
   wire::AttemptUpdate update;
   update.mutable_accepted();
