@@ -270,6 +270,11 @@ def admit_without_bundle(evidence):
         find_event(evidence, "job", flow=f"guard bits of bundle {bundle}")["time_s"] += 60
 
 
+def compute_after_needless_suspension(evidence):
+    output = find_event(evidence, "output")
+    evidence.wire_events.append(output | {"kind": "refused", "error": "the session is suspended: no fault"})
+
+
 def repeat_supply_message(evidence):
     kinds = [evidence.wire_events[index]["kind"] for index in evidence.fingerprints["event_index"]]
     contents = evidence.fingerprints["content"]
@@ -292,6 +297,7 @@ def repeat_supply_message(evidence):
         (lose_record_in_crash, "recorded_before_use"),
         (send_before_acceptance, "recorded_before_use"),
         (admit_without_bundle, "fail_closed"),
+        (compute_after_needless_suspension, "fail_closed"),
         (repeat_supply_message, "single_use_on_wire"),
     ],
 )

@@ -181,15 +181,21 @@ class Checker:
                 if times_s.get((name, scan["session"], job_name), float("inf")) > scan["time_s"]:
                     yield f"{name} had not generated the {job_name} in session {scan['session']} at its admission"
 
+    def is_suspension(self, refusal: Json) -> bool:
+        """Whether the refusal reports a timeout, and a pause within the sender's pair has outlasted that timeout."""
+        pair_name = refusal["sender"].partition("-")[0]
+        return refusal["error"].startswith("the session is suspended") and any(
+            pause["name"].partition("-")[0] == pair_name and pause["start_time_s"] < refusal["time_s"]
+            for pause in self.evidence.long_pauses
+        )
+
     def check_fail_closed(self) -> Iterator[str]:
         """Only scans with a whole bundle of their own session are admitted, and refused ones are not computed."""
         find_incomplete_bundles = self.find_ungenerated_bundles if self.events["job"] else self.find_undelivered_bundles
         yield from find_incomplete_bundles()
         # A resumed session may run the scan of an attempt that its suspension refused, without that attempt's share.
         refusals = {
-            (event["sender"], event["attempt"])
-            for event in self.events["refused"]
-            if not event["error"].startswith("the session is suspended")
+            (event["sender"], event["attempt"]) for event in self.events["refused"] if not self.is_suspension(event)
         }
         for flow in self.events["flow"]:
             scan = self.proposed_flows.get((flow["session"], flow["flow"]), {})

@@ -34,6 +34,7 @@ class FaultCluster(Cluster):
         self.model_files: dict[str, Path] = {}  # By model version.
         self.activations: list[Json] = []
         self.crash_ledgers: list[Json] = []  # The ledger's watermarks at each SIGKILL of a server.
+        self.long_pauses: list[Json] = []  # Those that may have outlasted the session timeout.
         self.cleanup = contextlib.ExitStack()
 
     def can_serve(self, pair: int) -> bool:

@@ -50,6 +50,7 @@ class Evidence:
     exited_nodes: list[str]
     wire_events: list[Json]
     fingerprints: npt.NDArray[np.void]
+    long_pauses: list[Json] = dataclasses.field(default_factory=list)
 
 
 def prepare_inputs(
@@ -196,4 +197,5 @@ class LoadRun:
             json.loads(audit.stdout),
             exited_nodes,
             *read_wire_logs(cluster.directory),
+            cluster.long_pauses,
         )

@@ -16,6 +16,8 @@ from harness.json_lines import Json
 from harness.polling import wait_until
 
 SERVICE_TIMEOUT_S = 60
+# A partner's silence starts at the last heartbeat before a pause, and ends with the first one after it.
+SILENCE_MARGIN_S = 0.5
 
 
 class Injector:
@@ -23,6 +25,7 @@ class Injector:
 
     def __init__(self, cluster: FaultCluster, inputs: Inputs, session_timeout_s: float = 5) -> None:
         self.cluster, self.models, self.share_bytes = cluster, inputs.models, inputs.share_bytes
+        self.session_timeout_s = session_timeout_s
         self.short_duration_s = 0.3 * session_timeout_s
         self.long_duration_s = 1.4 * session_timeout_s
         self.dealer_names = cluster.get_dealer_names()
@@ -37,9 +40,12 @@ class Injector:
 
     @contextlib.contextmanager
     def pause_processes(self, names: Sequence[str]) -> Iterator[None]:
+        start_time_s = time.time()
         self.cluster.send_signal(names, signal.SIGSTOP)
         yield
         self.cluster.send_signal(names, signal.SIGCONT)
+        if time.time() - start_time_s > self.session_timeout_s - SILENCE_MARGIN_S:
+            self.cluster.long_pauses += [{"name": name, "start_time_s": start_time_s} for name in names]
 
     @contextlib.contextmanager
     def stop_servers(self, names: Sequence[str], signal_number: int = signal.SIGKILL) -> Iterator[None]:
