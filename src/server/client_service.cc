@@ -253,10 +253,9 @@ void ClientService::close_stalled_transfers() {
     const bool is_upload_stalled =
         checks_uploads && upload.is_inside_payload &&
         client.upload_progress.measure_stall(upload.payload_byte_count, now) >= kTransferStallTimeout;
-    const bool is_download_stalled =
-        checks_downloads && !client.queued_outputs.empty() &&
-        client.download_progress.measure_stall(client.connection->read_delivered_byte_count(), now) >=
-            kTransferStallTimeout;
+    const bool is_download_stalled = checks_downloads && !client.queued_outputs.empty() &&
+                                     client.download_progress.measure_stall(
+                                         client.connection->read_delivered_byte_count(), now) >= kTransferStallTimeout;
     if (is_upload_stalled || is_download_stalled) {
       close_client(uint64_t{client_id},
                    make_error(ErrorCode::kDeadlineExceeded, "no byte of an {} share was delivered for {} s",

@@ -41,7 +41,7 @@ class ReceiveBudget : public std::enable_shared_from_this<ReceiveBudget> {
   std::map<std::string, size_t> hospital_bytes_;
   std::deque<Waiter> waiters_;  // In the order of their first refusals.
   std::optional<TimePoint> refusal_time_;
-  TimePoint time_;              // Of the last expire_waiters().
+  TimePoint time_;  // Of the last expire_waiters().
 };
 
 }  // namespace twinfer::server
