@@ -41,6 +41,10 @@ constexpr const char* kSessionSettings[][2] = {{"synchronous_commit", "on"},
                                                {"backend_flush_after", "256kB"},
                                                {"jit", "off"}};
 
+// The timeout could end a session just as a transaction begins. Servers before PostgreSQL 14 lack the setting.
+constexpr const char* kDisableIdleTimeout =
+    "SELECT set_config('idle_session_timeout', '0', false) WHERE current_setting('idle_session_timeout', true) <> '0'";
+
 // idle_in_transaction_session_timeout misses a client that stalls in the middle of a message. Each statement sets
 // state_change, so a long transaction that makes progress continues.
 constexpr const char* kEndStalledSession =
@@ -164,6 +168,9 @@ class PostgresConnection final : public SqlConnection {
   }
 
   Status run_transaction(const TransactionOptions& options, const Body& body) override {
+    if (is_closed_by_server()) {
+      close_connection();
+    }
     TWINFER_RETURN_IF_ERROR(ensure_connection());
     begin_transaction(options);
     server_state_.clear();
@@ -378,11 +385,21 @@ class PostgresConnection final : public SqlConnection {
     return status_.get_error();
   }
 
-  void select_next_host() {
+  // Between transactions, the server sends only the error that ends the session.
+  bool is_closed_by_server() const {
+    pollfd descriptor = {connection_ != nullptr ? PQsocket(connection_.get()) : -1, POLLIN, 0};
+    return poll(&descriptor, 1, 0) > 0;
+  }
+
+  void close_connection() {
     connection_.reset();
     standby_process_id_ = 0;
     is_history_verified_ = false;
     verified_start_time_us_ = 0;
+  }
+
+  void select_next_host() {
+    close_connection();
     size_t failed_index = host_index_;  // Several siblings that fail on one host advance the index once.
     host_index_ = (host_index_ + 1) % hosts_.size();
     first_host_index_->compare_exchange_strong(failed_index, host_index_);
@@ -425,6 +442,7 @@ class PostgresConnection final : public SqlConnection {
     for (const auto& [name, value] : kSessionSettings) {
       execute_statement(fmt::format("SET {} = '{}'", name, value));
     }
+    execute_statement(kDisableIdleTimeout);
     execute_statement(kEndAbandonedSessions, {kLockKey});
     query_rows(kEndStalledSession, {kLockKey});
   }
