@@ -3,6 +3,7 @@
 import csv
 import datetime
 import io
+import signal
 import types
 from concurrent.futures import ThreadPoolExecutor
 
@@ -142,3 +143,14 @@ def test_skips_and_turnaround_are_counted_and_only_administrators_read_them(run_
         assert send_query("ris").status == 403
     assert (skipped["device"], skipped["view"], skipped["skips"]) == ("ROOM1 / X100", "LL", {"view": 1})
     assert delivered["turnaround"] == [0] * 8 + [1, 0]
+
+
+def test_ineligible_upload_is_counted_by_cause_device_and_view(run_twinfer, start_cluster, tmp_path):
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
+        lateral = encode_dataset(create_scan(ViewPosition="LL", StationName=UNCHANGED_DEVICE))
+        for path in ("infer", "requests"):
+            assert b"ineligible (view)" in gateway.send_request(f"/v1/models/chest/{path}", lateral).body
+        gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)  # It stores its counts.
+        gateway.cluster.restart_node("gateway0")
+        (group,) = read_statistics(gateway)["groups"]
+    assert (group["skips"], group["device"], group["view"]) == ({"view": 2}, UNCHANGED_DEVICE, "LL")

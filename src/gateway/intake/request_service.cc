@@ -36,6 +36,18 @@ wire::ImageIdentifiers merge_upload_identifiers(wire::ImageIdentifiers headers, 
   return headers;
 }
 
+std::optional<imaging::IneligibilityCause> find_skip_cause(const Result<Acceptance>& acceptance) {
+  return acceptance.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(acceptance.get_error());
+}
+
+ScanSource read_scan_source(imaging::FileDecoder& file) {
+  if (!imaging::is_dicom(file.get_contents())) {
+    return {};
+  }
+  const Result<imaging::DicomAttributes> attributes = file.read_dicom_attributes();
+  return attributes.is_ok() ? get_scan_source(get_image_identifiers(*attributes)) : ScanSource();
+}
+
 // Decodes one file for any number of models.
 class ScanDecoder {
  public:
@@ -163,7 +175,12 @@ Result<Acceptance> RequestService::submit_image(const Submission& submission, st
   ScanDecoder decoder(file, options_, submission);
   const InputDecoder decode_input = [&](NewRequest& request) { return decoder.decode_input(request); };
   return run_submission(submission, [&] {
-    return Acceptances{accept_upload(submission, view_as_bytes(file_contents), &file, decode_input)};
+    Result<Acceptance> acceptance = accept_upload(submission, view_as_bytes(file_contents), &file, decode_input);
+    if (const auto cause = find_skip_cause(acceptance)) {
+      spool_->get_statistics().count_skip(get_wall_time(), submission.priority, submission.model_name,
+                                          read_scan_source(file), *cause);
+    }
+    return Acceptances{std::move(acceptance)};
   })[0];
 }
 
@@ -203,8 +220,7 @@ std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submissio
     Result<Acceptances> results = spool_->get_admission().add_instance(requests, submission.identity);
     if (results.is_ok()) {
       for (size_t index = 0; index < results->size(); ++index) {
-        const Result<Acceptance>& result = (*results)[index];
-        if (const auto cause = result.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(result.get_error())) {
+        if (const auto cause = find_skip_cause((*results)[index])) {
           spool_->get_statistics().count_skip(get_wall_time(), submission.priority, model_names[index],
                                               get_scan_source(submission.identifiers), *cause);
         }
