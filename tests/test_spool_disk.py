@@ -12,7 +12,7 @@ import pytest
 from conftest import wait_until
 from gateway_client import compile_chest_model
 from mock_pacs import create_scan, start_reporting_gateway
-from small_models import write_scans
+from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
     deliver_reports,
@@ -272,6 +272,19 @@ def test_recovery_reports_lost_documents(gateway, name):
     write_bytes_at(gateway.spool_file, find_root_offset(gateway, name), bytes(PAGE_BYTES))
     recovery = run_spool_command(gateway, "recover", check=False)
     assert (recovery.returncode, "pair update" in recovery.stdout) == ((1, True) if name == "documents" else (0, False))
+
+
+def test_recovery_lists_no_loss_for_a_pending_request_without_a_destination(run_twinfer, start_cluster, tmp_path):
+    settings = ['dicom.models=["chest", "shadow"]', 'dicom.reports.models=["chest"]']
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings) as gateway:
+        gateway.cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "shadow"))
+        gateway.store_scans([create_scan()])
+        gateway.cluster.kill_node("pair0-party0")
+        gateway.store_scans([create_scan(1)])
+        stop_gateway(gateway)
+        recovery = run_spool_command(gateway, "recover", check=False)
+    assert (recovery.returncode, "has lost" in recovery.stdout) == (0, False), recovery.stdout
+    assert "recovered 4 requests" in recovery.stdout
 
 
 def test_recovery_can_be_killed_at_each_sync_and_repeated_after_a_correction_and_an_erasure(gateway):

@@ -183,14 +183,17 @@ bool may_have_lost_notes(storage::SqliteDatabase& database, const SalvagedSpool&
          !is_complete("SELECT id FROM exclusions NOT INDEXED");
 }
 
+int64_t count_open_deliveries(const wire::SpooledRequest& stored) {
+  return std::ranges::count(stored.deliveries(), wire::REPORT_OUTCOME_UNSPECIFIED, &wire::Delivery::outcome);
+}
+
 // As SpoolState.used_bytes counts them.
 int64_t count_used_bytes(const SalvagedRequest& request) {
   const auto get_sealed_size = [](size_t size) { return int64_t(size == 0 ? 0 : size + SpoolKey::kSealOverheadBytes); };
   const RequestContents& contents = request.contents;
   const bool is_pending = RequestState(contents.stored.state()) == RequestState::kPending;
   // Each undelivered report has a copy of the context. A record of format 4 lists no delivery.
-  const int64_t context_count = std::max<int64_t>(
-      std::ranges::count(contents.stored.deliveries(), wire::REPORT_OUTCOME_UNSPECIFIED, &wire::Delivery::outcome), 1);
+  const int64_t context_count = std::max<int64_t>(count_open_deliveries(contents.stored), 1);
   return kRowOverheadBytes + int64_t(contents.stored.ByteSizeLong() + SpoolKey::kSealOverheadBytes) +
          (is_pending ? get_sealed_size(contents.encoded_input.size()) : 0) +
          (request.has_no_report ? 0
@@ -229,7 +232,10 @@ const char* complete_request(const SalvagedSpool& spool, SalvagedRequest& reques
     contents.hold_cause.reset();
   }
   const bool is_pending = RequestState(stored.state()) == RequestState::kPending;
-  const bool expects_report = !request.has_no_report && (!is_pending || !stored.instance_digest().empty());
+  // A record has its brightness and lists its deliveries from format 5 on.
+  const bool has_destination = stored.has_brightness_bin() ? count_open_deliveries(stored) > 0
+                                                           : !is_pending || !stored.instance_digest().empty();
+  const bool expects_report = !request.has_no_report && has_destination;
   const bool lacks_report = expects_report && contents.delivery_context.empty();
   stored.set_is_withdrawn(stored.is_withdrawn() || lacks_report);  // A resend then gets a report.
   const auto version = spool.versions.find(stored.version_id());
