@@ -1,5 +1,5 @@
-// twinfer config check: loads a file as its node would, without opening a port or the data directory. It also
-// queries the PACS of a gateway.
+// twinfer config check: loads a file as its node would, without opening a port or changing a file. It also
+// queries the PACS and the spool of a gateway.
 // twinfer config reload: makes a running node reread it, and reports the outcome.
 // twinfer config sign-pairs: adds an operator's signature of the pairs to a cluster file.
 #include <csignal>
@@ -12,6 +12,7 @@
 #include "config/pair_update.h"
 #include "gateway/delivery/connection_check.h"
 #include "gateway/deployment_checks.h"
+#include "gateway/storage_check.h"
 #include "node/node_http_client.h"
 
 namespace twinfer::cli {
@@ -94,6 +95,7 @@ Status run_check(const ConfigOptions& options) {
   if (options.kind == "gateway") {
     TWINFER_ASSIGN_OR_RETURN(const auto gateway, gateway::load_gateway_config(options.path));
     TWINFER_RETURN_IF_ERROR(gateway::check_deployment(gateway));
+    TWINFER_RETURN_IF_ERROR(gateway::check_storage(gateway, options.is_offline));
     add_priority_notices(gateway.dicom, fields);
     TWINFER_RETURN_IF_ERROR(options.connects ? add_connection_fields(gateway.dicom, options, fields) : Status());
     TWINFER_ASSIGN_OR_RETURN(const std::string warning,
@@ -113,7 +115,14 @@ Status run_reload(const ConfigOptions& options) {
                ? add_context(node.get_error(), "sent SIGHUP, whose outcome is in the node's log, but the check fails")
                : node.get_error();
   }
-  return node::reload_node(node->identity.name, options.pid, node->metrics_address);
+  TWINFER_RETURN_IF_ERROR(node::reload_node(node->identity.name, options.pid, node->metrics_address));
+  if (options.kind != "gateway") {
+    return {};
+  }
+  // These keys take effect only at the next start, and must not delay a reload that revokes a certificate.
+  TWINFER_ASSIGN_OR_RETURN(const auto gateway, gateway::load_gateway_config(options.path));
+  const Status status = gateway::check_storage(gateway, /*is_offline=*/false);
+  return status.is_ok() ? status : add_context(status.get_error(), "the gateway has reloaded, but could not restart");
 }
 
 Status run_signing(ConfigOptions options) {
@@ -141,8 +150,7 @@ void add_config_command(CLI::App& parent) {
   check.add_flag("--json", options->prints_json, "Print one JSON object");
   check.add_flag("--allow-unknown-keys", options->allows_unknown_keys,
                  "Ignore unknown keys of the cluster file, as nodes and clients do");
-  CLI::Option* offline =
-      check.add_flag("--offline", options->is_offline, "Do not test that a gateway's PACS answers queries");
+  CLI::Option* offline = check.add_flag("--offline", options->is_offline, "Do not query a gateway's PACS or database");
   check
       .add_flag("--connect", options->connects,
                 "Also test each peer of a gateway, and print the SOP classes that it accepts")

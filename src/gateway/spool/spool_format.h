@@ -50,6 +50,9 @@ struct SpoolOptions {
 std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed,
                                             uint64_t* format_version = nullptr);
 
+// The column key_check of the table spool.
+inline std::string compute_key_check(const SpoolKey& key) { return key.compute_keyed_digest("key check"); }
+
 // For an error of a SQLite spool. Changes only one with kDataLoss.
 Error add_recovery_hint(Error error);
 

@@ -9,7 +9,6 @@ namespace {
 // Most scans end before their lease needs a renewal.
 constexpr Duration kMinRenewalAge = std::chrono::seconds(1);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(2);
-constexpr std::string_view kKeyCheckText = "key check";
 
 // The newest version of the row is the first in this order, also while an open snapshot keeps the older ones.
 constexpr const char* kStateQuery =
@@ -157,7 +156,7 @@ Result<bool> Transaction::read_state(bool is_migrated) {
     return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", row[0].integer,
                       kSpoolFormatVersion);
   }
-  if (!is_intact && row[1].bytes != key_.compute_keyed_digest(kKeyCheckText)) {
+  if (!is_intact && row[1].bytes != compute_key_check(key_)) {
     return Error{ErrorCode::kFailedPrecondition, kWrongKeyMessage};
   }
   if (state_.timeline_id() != timeline_id) {
@@ -196,7 +195,7 @@ void Transaction::store_state() {
   execute_statement(
       fmt::format("UPDATE spool SET format_version = ?1, key_check = ?2, state = ?3, revision = ?4 + 1{}",
                   connection_->is_shared() ? " WHERE revision = ?4" : ""),
-      {kSpoolFormatVersion, key_.compute_keyed_digest(kKeyCheckText),
+      {kSpoolFormatVersion, compute_key_check(key_),
        key_.seal_value("spool", std::to_string(kSpoolFormatVersion), state_.SerializeAsString()), revision_});
   if (connection_->is_shared()) {
     execute_statement("DELETE FROM counter_changes WHERE revision = ?1", {revision_});
