@@ -9,9 +9,10 @@ import pytest
 from conftest import wait_until
 from gateway_client import Gateway
 from small_models import compile_linear_model, write_scans
-from spool_operations import run_spool_command
+from spool_operations import is_ready, restart_with_library, run_spool_command
 from test_gateway_resends import take_snapshot
 from test_spool_disk import run_unready_gateway
+from test_tombstones import set_tombstone_file
 
 SERVER = "pair0-party0"
 
@@ -120,3 +121,28 @@ def test_gateway_confirms_no_scan_while_its_request_log_cannot_be_written(gatewa
         wait_until(lambda: gateway.send_request("/v2/health/ready").status == 503, 60)
         assert read_status(gateway, request_id) == "succeeded"
     wait_until(lambda: gateway.submit_scan(gateway.scan).status == 202, 60)
+
+
+def test_stall_of_the_tombstone_file_and_the_request_log_stops_no_confirmed_scan(gateway, tmp_path):
+    (directory := tmp_path / "volume/data").mkdir(parents=True)
+    set_tombstone_file(gateway, directory / "tombstones")
+    restart_with_library(gateway, "disk_fault_shim")
+    gateway.wait_for_result(erased_id := submit_scan(gateway, patient_id="ERASED"))
+    gateway.cluster.send_signal([SERVER], signal.SIGSTOP)
+    request_ids = [submit_scan(gateway) for _ in range(3)]
+    (fault_file := tmp_path / "volume/disk_fault").write_text("stalled")
+    try:
+        erasure = gateway.send_request("/v1/requests/erase", json.dumps({"patient_id": "ERASED"}))
+        assert (erasure.status, b"tombstone_file" in erasure.body) == (503, True)
+        upload = gateway.submit_scan(gateway.scan)
+        assert (upload.status, b"request log" in upload.body) == (503, True)
+        wait_until(lambda: "request log" in gateway.send_request("/v2/health/ready").body.decode(), 60)
+        gateway.cluster.send_signal([SERVER], signal.SIGCONT)
+        assert [gateway.wait_for_result(request_id)["status"] for request_id in request_ids] == ["succeeded"] * 3
+    finally:
+        fault_file.unlink()
+        gateway.cluster.send_signal([SERVER], signal.SIGCONT)
+    wait_until(lambda: is_ready(gateway), 60)
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    assert read_status(gateway, erased_id) == 404
+    assert gateway.wait_for_result(submit_scan(gateway))["status"] == "succeeded"

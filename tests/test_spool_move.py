@@ -27,6 +27,7 @@ from spool_operations import (
     store_scan,
 )
 from test_gateway_resends import change_scan, take_snapshot
+from test_spool_disk import run_unready_gateway
 
 BATCH_SIZE = 64
 
@@ -412,3 +413,25 @@ def test_move_that_is_killed_at_any_sync_and_repeated_holds_no_new_report(gatewa
         assert store_scan(shared, create_scan(index + 1, PatientID="LIVE")) == 200
         assert "possible_replay" not in list_hold_causes(shared)
     assert index > 0
+
+
+def test_moved_backup_keeps_the_failure_of_its_pending_request(gateways):
+    moving, shared = gateways
+    moving.config_file.write_text(f"backfill_timeout_s = 5\n{moving.config_file.read_text()}")
+    moving.cluster.kill_node("gateway0")
+    moving.cluster.restart_node("gateway0")
+    moving.wait_for_result(moving.submit_scan(moving.scans[0]).json["request_id"])
+    moving.cluster.kill_node("pair0-party0")
+    request_id = moving.submit_scan(moving.scans[0], "?priority=backfill").json["request_id"]
+    moving.cluster.kill_node("gateway0")
+    moving.cluster.database_url = None
+    restore_snapshot = take_snapshot(moving)
+    with run_unready_gateway(moving):
+        assert moving.wait_for_result(request_id)["status"] == "failed"
+    moving.cluster.restart_node("pair0-party0")
+    shared.wait_for_result(shared.submit_scan(moving.scans[0]).json["request_id"])
+    restore_snapshot(includes_watermark=True)
+    run_spool_command(moving, "mark-restored")
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    assert shared.wait_for_result(request_id)["status"] == "failed"

@@ -22,6 +22,7 @@ from spool_operations import (
     is_ready,
     list_hold_causes,
     read_start_error,
+    refuse_all_reports,
     restart_with_library,
     run_spool_command,
     send_scan,
@@ -246,13 +247,41 @@ def test_copy_that_lacks_no_commit_holds_no_new_report(gateway):
         gateway.cluster.kill_node("gateway0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy over the files also changes only their ctime")
+def grant_group_access(gateway):
+    """As Kubernetes does for `fsGroup` before each start."""
+    paths = [gateway.data_directory, *gateway.tombstone_file.parent.glob(f"{gateway.tombstone_file.name}*")]
+    subprocess.run(["chmod", "-R", "g+rw", *paths], check=True)
+
+
 def test_permission_change_holds_no_report(gateway):
     gateway.store_scans([create_scan()])
-    stop_gateway(gateway)
-    subprocess.run(["chmod", "-R", "g+rw", gateway.data_directory], check=True)
+    for signal_number in (signal.SIGTERM, signal.SIGKILL):
+        gateway.cluster.stop_nodes(["gateway0"], signal_number)
+        grant_group_access(gateway)
+        gateway.cluster.restart_node("gateway0")
+        assert list_hold_causes(gateway) == []
+
+
+@pytest.mark.parametrize("clock_file_fault", [None, "deleted", "restored"])
+def test_permission_change_hides_no_copy_over_the_files(gateway, clock_file_fault):
+    """Only a copy that preserves the mtime can restore the clock file unnoticed."""
+    clock_file = gateway.tombstone_file.with_name(f"{gateway.tombstone_file.name}.clock")
+    gateway.store_scans([create_scan()])
+    backup_directory, former_clock = back_up_spool(gateway), clock_file.read_bytes()
     gateway.cluster.restart_node("gateway0")
-    assert list_hold_causes(gateway) == []
+    deliver_reports(gateway)
+    wait_until(lambda: clock_file.read_bytes() > former_clock)
+    stop_gateway(gateway)
+    refuse_all_reports(gateway)
+    copy_file = shutil.copyfile if clock_file_fault == "restored" else shutil.copy2
+    shutil.copytree(backup_directory, gateway.data_directory, copy_function=copy_file, dirs_exist_ok=True)
+    if clock_file_fault == "restored":
+        clock_file.write_bytes(former_clock)
+    elif clock_file_fault:
+        clock_file.unlink()
+    grant_group_access(gateway)
+    gateway.cluster.restart_node("gateway0")
+    assert list_hold_causes(gateway) == ["restored_spool"]
 
 
 def set_access_log_file(gateway, path):

@@ -338,3 +338,24 @@ def test_new_file_imports_the_access_log_once(gateway, tmp_path):
     gateway.run_requests_command("lift", "--patient-id", "ERASED", "--instance-uid", scans[0].SOPInstanceUID)
     restore_spool(gateway, backup_directory)
     assert send_scan(gateway, scans[0]) == 0
+
+
+@pytest.mark.parametrize("fault", ["restored", "damaged", "deleted"])
+def test_copy_in_the_cache_directory_replaces_the_file(gateway, tmp_path, monkeypatch, fault):
+    (cache_directory := tmp_path / "cache").mkdir()
+    monkeypatch.setenv("CACHE_DIRECTORY", str(cache_directory))
+    gateway.store_scans([create_scan(PatientID="ERASED")])
+    backup_directory, contents = back_up_spool(gateway), gateway.tombstone_file.read_bytes()
+    gateway.cluster.restart_node("gateway0")
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    gateway.tombstone_file.unlink()
+    if fault != "deleted":
+        gateway.tombstone_file.write_bytes(contents if fault == "restored" else contents[:-1])
+    restore_spool(gateway, backup_directory)
+    assert count_matches(gateway, "ERASED") == 0
+    assert gateway.tombstone_file.read_bytes() == (cache_directory / "tombstones").read_bytes() != contents
+
+    shutil.rmtree(cache_directory)
+    gateway.store_scans([create_scan(1, PatientID="LATER")])
+    gateway.run_requests_command("erase", "--patient-id", "LATER")
+    assert count_matches(gateway, "LATER") == 0

@@ -3,6 +3,7 @@
 #include "gateway/recovery/spool_recovery.h"
 #include "gateway/recovery/spool_transfer.h"
 #include "gateway/rendering/instance_header.h"
+#include "gateway/spool/gateway_registry.h"
 
 namespace twinfer::cli {
 namespace {
@@ -84,12 +85,24 @@ Status mark_spool_restored(const gateway::GatewayConfig& config) {
   return {};
 }
 
+Status remove_lost_gateway(gateway::SpoolOptions options, const std::string& gateway_name) {
+  if (options.database_url.empty()) {
+    return Error{ErrorCode::kFailedPrecondition, "only a shared spool waits for gateways, and database_url is not set"};
+  }
+  options.must_exist = true;
+  options.data_directory.clear();  // The running gateway writes its watermark.
+  TWINFER_ASSIGN_OR_RETURN(const auto spool, gateway::Spool::open_spool(options));
+  TWINFER_RETURN_IF_ERROR(gateway::remove_gateway(spool->get_database(), gateway_name));
+  fmt::print("no restore waits for {} until it runs again\n", gateway_name);
+  return {};
+}
+
 std::string format_example(std::string_view name) {
   return fmt::format("Example:\n  twinfer spool {} --config /etc/twinfer/gateway.toml", name);
 }
 
-void add_subcommand(CLI::App& group, const char* name, const char* description,
-                    Status (*run_command)(const gateway::GatewayConfig&)) {
+CLI::App& add_subcommand(CLI::App& group, const char* name, const char* description,
+                         const std::function<Status(const gateway::GatewayConfig&)>& run_command) {
   CLI::App& command = *group.add_subcommand(name, description)->footer(format_example(name));
   const auto config_path = std::make_shared<std::string>();
   command.add_option("--config", *config_path, "The gateway's node file")->required();
@@ -97,6 +110,7 @@ void add_subcommand(CLI::App& group, const char* name, const char* description,
     TWINFER_ASSIGN_OR_RETURN(const gateway::GatewayConfig config, gateway::load_gateway_config(*config_path));
     return run_command(config);
   });
+  return command;
 }
 
 }  // namespace
@@ -110,6 +124,13 @@ void add_spool_command(CLI::App& parent) {
                  mark_spool_restored);
   add_subcommand(group, "recover", "Rebuild a stopped gateway's damaged SQLite spool from its intact rows",
                  recover_spool);
+  const auto gateway_name = std::make_shared<std::string>();
+  add_subcommand(
+      group, "remove-gateway", "Let a restored spool continue without a lost gateway's files",
+      [gateway_name](const gateway::GatewayConfig& config) { return remove_lost_gateway(config.spool, *gateway_name); })
+      .footer(format_example("remove-gateway --name gateway1"))
+      ->add_option("--name", *gateway_name, "The lost gateway's name, as in its certificate")
+      ->required();
 }
 
 }  // namespace twinfer::cli

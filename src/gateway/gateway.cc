@@ -7,6 +7,7 @@
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/recovery/spool_transfer.h"
 #include "gateway/spool/lost_requests.h"
+#include "gateway/spool/tombstone_file.h"
 #include "gateway/spool/tombstone_path.h"
 #include "gateway/startup_retry.h"
 #include "imaging/dicom/dataset.h"
@@ -50,11 +51,12 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
     TWINFER_ASSIGN_OR_RETURN(spool, Spool::open_spool(config.spool));
     TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
     TWINFER_RETURN_IF_ERROR(check_tombstone_path(*spool));
-    TWINFER_RETURN_IF_ERROR(
-        open_tombstone_file(spool->get_database(), config.spool.tombstone_file, config.service.access_log_file));
+    TWINFER_RETURN_IF_ERROR(open_tombstone_file(spool->get_database(), config.spool.tombstone_file,
+                                                config.service.access_log_file,
+                                                get_tombstone_copy_path(get_cache_directory())));
     TWINFER_ASSIGN_OR_RETURN(
         request_log, RequestLog::open_file(get_request_log_path(config.spool.tombstone_file), config.spool.retention));
-    TWINFER_RETURN_IF_ERROR(apply_request_log(spool->get_database(), *request_log));
+    TWINFER_RETURN_IF_ERROR(apply_request_log(*spool, *request_log));
     TWINFER_ASSIGN_OR_RETURN(usage, spool->run_maintenance(/*deletes_expired=*/false));
     return {};
   };
@@ -94,7 +96,7 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       cluster_owner_(cluster_owner),
       spool_(std::move(spool)),
       request_log_(std::move(request_log)),
-      request_log_maintenance_(start_request_log_maintenance(spool_->get_database(), *request_log_)),
+      request_log_maintenance_(start_request_log_maintenance(*spool_, *request_log_)),
       client_(std::move(client)),
       pair_update_cache_(cluster_owner),
       record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),

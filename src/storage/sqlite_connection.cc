@@ -61,10 +61,10 @@ class SqliteConnection final : public SqlConnection {
 
   // No copy preserves a file's inode number and change time, and nothing else writes this file.
   std::string read_storage_identity(std::string_view) override {
-    const std::filesystem::path anchor = get_sibling_path(".anchor");
+    const std::filesystem::path anchor = get_sibling_path(kAnchorExtension);
     struct stat attributes {};
     if (stat(anchor.c_str(), &attributes) != 0 && status_.is_ok()) {
-      status_ = write_file_durably(anchor, "");
+      status_ = write_file_durably(anchor, "", kAnchorMode);
       stat(anchor.c_str(), &attributes);
     }
     return fmt::format("{}:{}.{}", attributes.st_ino, attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);

@@ -4,6 +4,7 @@
 #include "gateway/delivery/delivery_service.h"
 #include "gateway/http/routes.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/gateway_registry.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -109,6 +110,9 @@ Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& req
   TWINFER_RETURN_IF_ERROR(id ? check_parameter_names(request, {"skip_query"})
                              : check_parameter_names(request, {"cause"}));
   TWINFER_ASSIGN_OR_RETURN(const bool skips_query, parse_flag(request, "skip_query"));
+  TWINFER_RETURN_IF_ERROR(context.spool.get_database().run_read([&](Transaction& transaction) {
+    return check_other_gateways(transaction, context.spool.get_options().gateway_name);
+  }));
   if (id) {
     return run_report_action(context, request, skips_query ? "release_unverified_report" : "release_reports", id, [&] {
       return count_single_report(context.service.get_report_queue().release_hold(*id, request.receipt, skips_query));

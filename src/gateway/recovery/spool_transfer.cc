@@ -9,6 +9,7 @@
 #include "gateway/evaluation/canary_service.h"
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/lost_requests.h"
 #include "gateway/spool/row_batches.h"
 #include "gateway/spool/state_repair.h"
 #include "gateway/spool/tombstone_path.h"
@@ -322,6 +323,11 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
   }
   TWINFER_RETURN_IF_ERROR(check_tombstone_path(**source));
   TWINFER_RETURN_IF_ERROR(open_tombstone_file((*source)->get_database(), options.tombstone_file, access_log_file));
+  // Other gateways evaluate the moved requests before this one starts.
+  if (const auto log_path = get_request_log_path(options.tombstone_file); std::filesystem::exists(log_path, error)) {
+    TWINFER_ASSIGN_OR_RETURN(const auto request_log, RequestLog::open_file(log_path, options.retention));
+    TWINFER_RETURN_IF_ERROR(apply_request_log(**source, *request_log));
+  }
   SpoolOptions target_options = options;
   target_options.data_directory.clear();  // Its watermark is the source's.
   TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(target_options));

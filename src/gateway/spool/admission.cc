@@ -5,6 +5,7 @@
 #include "gateway/core/input_codec.h"
 #include "gateway/core/statistics.h"
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
@@ -224,10 +225,18 @@ bool may_precede_refusal(AdmissionAttempt& attempt, const NewRequest& request) {
                              });
 }
 
+// A resend must not confirm a request that another gateway's files show as erased or failed.
+Status check_restored_rows(Transaction& transaction, const SpoolOptions& options, std::span<const RequestRow> rows) {
+  const bool has_restored_row = std::ranges::any_of(
+      rows, [&](const RequestRow& row) { return row.event_number <= transaction.get_state().restored_event_count(); });
+  return has_restored_row ? check_other_gateways(transaction, options.gateway_name) : Status();
+}
+
 Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& request, RequestContents contents,
                                   std::span<RequestRow> rows, uint64_t acceptor_token) {
   Transaction& transaction = attempt.transaction;
   TWINFER_RETURN_IF_ERROR(transaction.get_tombstones().check_request(contents.stored));
+  TWINFER_RETURN_IF_ERROR(check_restored_rows(transaction, attempt.options, rows));
   const bool may_get_report = !request.delivery_context.empty();
   SubmissionEvent event = {attempt.create_event(request.resend_key),
                            request.record.priority,
@@ -415,6 +424,7 @@ Result<std::optional<RequestRecord>> Admission::find_equal_request(const ResendK
         const std::vector<std::string> ids =
             transaction.query_ids(kKeyQuery, {transaction.get_key().compute_keyed_digest(key.key_digest)});
         std::vector<RequestRow> rows = lock_rows(transaction, {ids.begin(), ids.end()});
+        TWINFER_RETURN_IF_ERROR(check_restored_rows(transaction, options_, rows));
         const Decision decision = reconcile_rows(transaction, SubmissionEvent{{key}, priority}, rows, &resend, [] {
           return Error{ErrorCode::kNotFound, "no request is equal"};
         });

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/spool/document_store.h"
+#include "gateway/spool/gateway_registry.h"
+#include "gateway/spool/permission_change.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -17,6 +19,8 @@ constexpr std::string_view kRepeatedRequestKind = "repeated request";
 constexpr std::string_view kLastLossKind = "last loss";
 constexpr size_t kLogEntryBatchSize = 256;
 constexpr Duration kLogMaintenanceInterval = std::chrono::seconds(1);
+// The restored requests of all gateways wait for this check, which reads no file.
+constexpr Duration kTimelineCheckInterval = std::chrono::milliseconds(50);
 
 WallTime get_database_time(const Transaction& transaction) {
   return WallTime(WallTime::duration(transaction.get_state().database_time_us()));
@@ -125,9 +129,22 @@ void delete_expired_losses(Transaction& transaction, Duration retention) {
   }
 }
 
+// A backup can precede the confirmation on its own timeline, and a running gateway can be removed by mistake.
+bool lacks_confirmation(Spool& spool) {
+  if (!spool.is_shared()) {
+    return false;
+  }
+  const Result<bool> is_confirmed = spool.get_database().run_read([&](Transaction& transaction) -> Result<bool> {
+    return is_gateway_confirmed(transaction, spool.get_options().gateway_name);
+  });
+  return is_confirmed.is_ok() && !*is_confirmed;
+}
+
 }  // namespace
 
-Status apply_request_log(SpoolDatabase& database, RequestLog& log) {
+Status apply_request_log(Spool& spool, RequestLog& log) {
+  SpoolDatabase& database = spool.get_database();
+  TWINFER_RETURN_IF_ERROR(log.sync_records());
   TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
     delete_expired_losses(transaction, log.get_retention());
     return Status();
@@ -154,6 +171,16 @@ Status apply_request_log(SpoolDatabase& database, RequestLog& log) {
   if (loss_count > 0) {
     spdlog::error("the spool lacks {} requests that this gateway has confirmed; see /v1/requests/lost", loss_count);
   }
+  TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) -> Status {
+    if (transaction.get_state().timeline_id() != timeline_id) {
+      return Error{ErrorCode::kUnavailable, "the spool was restored again while the request log was applied"};
+    }
+    confirm_gateway(transaction, spool.get_options().gateway_name);
+    if (const Status status = check_other_gateways(transaction, spool.get_options().gateway_name); !status.is_ok()) {
+      spdlog::warn("{}", status.get_error().message);
+    }
+    return {};
+  }));
   return log.store_timeline_id(timeline_id);
 }
 
@@ -192,19 +219,35 @@ Result<LostRequestPage> list_lost_requests(SpoolDatabase& database, std::optiona
   });
 }
 
-std::jthread start_request_log_maintenance(SpoolDatabase& database, RequestLog& log) {
-  return std::jthread([&database, &log](const std::stop_token& stop_token) {
+std::jthread start_request_log_maintenance(Spool& spool, RequestLog& log) {
+  return std::jthread([&spool, &log](const std::stop_token& stop_token) {
+    SpoolDatabase& database = spool.get_database();
+    std::optional<SpoolClockFile> clock_file;
+    if (!spool.is_shared()) {
+      clock_file.emplace(spool.get_options().tombstone_file);
+    }
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any never_notified;
-    while (!never_notified.wait_for(lock, stop_token, kLogMaintenanceInterval,
-                                    [&] { return stop_token.stop_requested(); })) {
+    uint64_t timeline_id = 0;
+    TimePoint next_round_time;
+    do {
+      const TimePoint now = std::chrono::steady_clock::now();
+      const uint64_t previous_timeline_id = std::exchange(timeline_id, database.get_timeline_id());
+      if (now < next_round_time && timeline_id == previous_timeline_id) {
+        continue;
+      }
+      next_round_time = now + kLogMaintenanceInterval;
+      if (clock_file) {
+        clock_file->store_clock(database.get_watermark().spool_id, database.get_position().clock_us);
+      }
       if (const Result<uint64_t> applied_id = log.read_timeline_id();
-          applied_id.is_ok() && *applied_id != database.get_timeline_id()) {
-        std::ignore = apply_request_log(database, log);  // The next round repeats it.
+          applied_id.is_ok() && (*applied_id != timeline_id || lacks_confirmation(spool))) {
+        std::ignore = apply_request_log(spool, log);  // The next round repeats it.
       }
       std::ignore = log.delete_expired_entries(database.get_time());  // The next write reports a failure.
-    }
+    } while (!never_notified.wait_for(lock, stop_token, kTimelineCheckInterval,
+                                      [&] { return stop_token.stop_requested(); }));
   });
 }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "gateway/spool/request_log.h"
-#include "gateway/spool/spool_database.h"
+#include "gateway/spool/spool.h"
 
 namespace twinfer::gateway {
 
@@ -15,8 +15,8 @@ struct LostRequest {
 };
 
 // Lists the lost requests in the spool. A request that is pending there again, but had failed, fails again, and one
-// that had succeeded gets `has_lost_success`.
-Status apply_request_log(SpoolDatabase& database, RequestLog& log);
+// that had succeeded gets `has_lost_success`. Then calls confirm_gateway().
+Status apply_request_log(Spool& spool, RequestLog& log);
 
 Result<std::optional<LostRequest>> find_lost_request(SpoolDatabase& database, RequestId id);
 
@@ -28,8 +28,8 @@ struct LostRequestPage {
 Result<LostRequestPage> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
                                            size_t max_count);
 
-// On a thread of its own, applies `log` after each restore that the running gateway sees, and deletes its expired
-// entries. The references outlive the result.
-[[nodiscard]] std::jthread start_request_log_maintenance(SpoolDatabase& database, RequestLog& log);
+// On a thread of its own, applies `log` after each restore that the running gateway sees, deletes its expired
+// entries, and updates the SpoolClockFile on its volume. The references outlive the result.
+[[nodiscard]] std::jthread start_request_log_maintenance(Spool& spool, RequestLog& log);
 
 }  // namespace twinfer::gateway

@@ -2,6 +2,7 @@
 
 #include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/format1_conversion.h"
+#include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/log_origin.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/row_batches.h"
@@ -98,6 +99,16 @@ bool delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
   return batch.size() < ids.size();
 }
 
+// Another gateway's files may show that the request is erased or lost, or has another outcome.
+Status check_request_visibility(Transaction& transaction, const std::string& id, const std::string& gateway_name) {
+  Status status = check_other_gateways(transaction, gateway_name);
+  if (status.is_ok() || transaction.get_tombstones().is_request_erased(id)) {
+    return {};
+  }
+  const SqlRows rows = transaction.query_rows("SELECT number FROM requests WHERE id = ?1", {id});
+  return !rows.empty() && rows[0][0].integer > transaction.get_state().restored_event_count() ? Status() : status;
+}
+
 SpoolUsage read_usage(Transaction& transaction) {
   const wire::SpoolState& state = transaction.get_state();
   const auto to_size = [](int64_t count) { return size_t(std::max<int64_t>(count, 0)); };
@@ -134,8 +145,10 @@ Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> conne
     : options_(std::move(options)), database_(std::move(connection), std::move(key), options_) {}
 
 Result<RequestRecord> Spool::read_request(RequestId id) {
-  return database_.run_read(
-      [&](Transaction& transaction) { return gateway::read_request(transaction, id.to_bytes()); });
+  return database_.run_read([&](Transaction& transaction) -> Result<RequestRecord> {
+    TWINFER_RETURN_IF_ERROR(check_request_visibility(transaction, id.to_bytes(), options_.gateway_name));
+    return gateway::read_request(transaction, id.to_bytes());
+  });
 }
 
 Result<wire::ImageIdentifiers> Spool::read_identifiers(RequestId id) {
@@ -154,6 +167,9 @@ Result<std::vector<RequestRecord>> Spool::list_recent(size_t max_count) {
     // One at a time, since a record with a mask can have many MiB.
     for (const std::string& id :
          transaction.query_ids("SELECT id FROM requests ORDER BY number DESC LIMIT ?1", {max_count})) {
+      if (!check_request_visibility(transaction, id, options_.gateway_name).is_ok()) {
+        break;
+      }
       if (Result<RequestRecord> record = gateway::read_request(transaction, id); record.is_ok()) {
         std::vector<int64_t>& logits = record->logits_fixed_point;
         logits.resize(std::min(logits.size(), record->version->manifest.labels.size()));

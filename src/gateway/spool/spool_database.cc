@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "gateway/spool/document_store.h"
 #include "gateway/spool/migrations.h"
+#include "gateway/spool/permission_change.h"
 #include "gateway/spool/state_repair.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -133,8 +134,12 @@ void SpoolDatabase::prepare_tables(const Status& creation_permission) {
   }
   // Format 3 stored only the part before the slash.
   if (const std::string stored_identity = std::exchange(*state.mutable_storage_identity(), identity);
-      stored_identity != identity && stored_identity != identity.substr(0, identity.find('/'))) {
+      stored_identity != identity && stored_identity != identity.substr(0, identity.find('/')) &&
+      !have_only_permissions_changed(options_, stored_identity, state.spool_id(), transaction_.stored_clock_us_)) {
     mark_restored(transaction_, "its storage has changed");
+  }
+  if (delete_changed_anchor(options_)) {
+    state.set_storage_identity(connection.read_storage_identity("spool"));
   }
   transaction_.store_state();
 }

@@ -118,6 +118,7 @@ void mark_restored(Transaction& transaction, std::string_view evidence) {
   state.set_restore_clock_us(state.clock_us());
   state.set_restore_time_us(std::max(state.restore_time_us(), state.database_time_us()));
   state.set_timeline_id(get_system_random().generate_uint64());
+  state.clear_confirmed_gateway_names();
   size_t held_count = 0;
   visit_reports(transaction, fmt::format("coalesce(hold_cause, 0) < {}", int(HoldCause::kRestoredSpool)),
                 [&](auto rows) { held_count += reconcile_rows(transaction, RestoreEvent(), rows).actions.size(); });

@@ -32,13 +32,37 @@ Result<wire::TombstoneList> parse_tombstone_file(std::string_view contents) {
   return list;
 }
 
-Status write_tombstone_file(const std::filesystem::path& path, const TombstoneMap& tombstones) {
+Result<std::vector<wire::Tombstone>> load_tombstone_file(const std::filesystem::path& path) {
+  const Result<std::string> contents = read_file(path, INT32_MAX);
+  if (!contents.is_ok()) {
+    return add_context(contents.get_error(), "tombstone_file");
+  }
+  const Result<wire::TombstoneList> list = parse_tombstone_file(*contents);
+  if (!list.is_ok()) {
+    return add_context(list.get_error(), "tombstone_file " + path.string());
+  }
+  return std::vector(list->tombstones().begin(), list->tombstones().end());
+}
+
+std::string serialize_tombstone_file(const TombstoneMap& tombstones) {
   wire::TombstoneList list;
   for (const auto& [key, tombstone] : tombstones) {
     *list.add_tombstones() = tombstone;
   }
   std::string contents = model::encode_header(kTombstoneFormat, "") + list.SerializeAsString();
   contents += model::view_as_text(model::compute_digest({model::view_as_bytes(contents)}));
+  return contents;
+}
+
+void write_tombstone_copy(const std::filesystem::path& path, std::string_view contents) {
+  if (const Status status = path.empty() ? Status() : write_file_durably(path, contents); !status.is_ok()) {
+    spdlog::warn("tombstone_file has no copy: {}", status.get_error().message);
+    std::error_code error;
+    std::filesystem::remove(path, error);
+  }
+}
+
+Status write_tombstone_file(const std::filesystem::path& path, std::string_view contents) {
   if (std::error_code error; std::filesystem::is_symlink(path, error)) {  // A rename would replace the link itself.
     const std::filesystem::path target = std::filesystem::canonical(path, error);
     return error ? make_error(ErrorCode::kIoFailure, "cannot resolve the symbolic link {}: {}", path.string(),
@@ -94,17 +118,13 @@ std::filesystem::path get_default_tombstone_file(const std::filesystem::path& co
   return base.string() + ".tombstones";
 }
 
-Result<std::vector<wire::Tombstone>> TombstoneFile::load_tombstones() const {
-  const Result<std::string> contents = read_file(path_, INT32_MAX);
-  if (!contents.is_ok()) {
-    return add_context(contents.get_error(), "tombstone_file");
-  }
-  const Result<wire::TombstoneList> list = parse_tombstone_file(*contents);
-  if (!list.is_ok()) {
-    return add_context(list.get_error(), "tombstone_file " + path_.string());
-  }
-  return std::vector(list->tombstones().begin(), list->tombstones().end());
+std::filesystem::path get_tombstone_copy_path(const std::filesystem::path& cache_directory) {
+  return cache_directory.empty() ? cache_directory : cache_directory / "tombstones";
 }
+
+Result<std::vector<wire::Tombstone>> TombstoneFile::load_tombstones() const { return load_tombstone_file(path_); }
+
+Result<std::vector<wire::Tombstone>> TombstoneFile::load_copy() const { return load_tombstone_file(copy_path_); }
 
 uint64_t TombstoneFile::add_tombstones(std::span<const wire::Tombstone> tombstones) {
   const std::lock_guard lock(mutex_);
@@ -146,7 +166,9 @@ void TombstoneFile::run_writer(const std::stop_token& stop_token) {
     for (const wire::Tombstone& tombstone : additions) {
       has_unwritten_tombstones |= merge_tombstone(tombstones, tombstone);
     }
-    Status status = write_tombstone_file(path_, tombstones);
+    const std::string contents = serialize_tombstone_file(tombstones);
+    Status status = write_tombstone_file(path_, contents);
+    write_tombstone_copy(copy_path_, contents);
     lock.lock();
     if (status.is_ok()) {
       written_revision_ = revision;

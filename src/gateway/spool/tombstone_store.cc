@@ -118,17 +118,23 @@ TombstoneBatch list_implied_erasures(Transaction& transaction, const TombstoneSt
 }  // namespace
 
 Status TombstoneStore::open_file(const std::filesystem::path& path,
-                                 const std::function<Result<TombstoneBatch>()>& list_initial_tombstones) {
-  auto file = std::make_unique<TombstoneFile>(path);
+                                 const std::function<Result<TombstoneBatch>()>& list_initial_tombstones,
+                                 const std::filesystem::path& copy_path) {
+  auto file = std::make_unique<TombstoneFile>(path, copy_path);
   Result<TombstoneBatch> tombstones = file->load_tombstones();
   if (!tombstones.is_ok() && tombstones.get_error().code == ErrorCode::kNotFound) {
     spdlog::info("creating tombstone_file {}", path.string());
     tombstones = list_initial_tombstones();
   }
+  const Result<TombstoneBatch> copy = file->load_copy();
+  if (!tombstones.is_ok() && tombstones.get_error().code == ErrorCode::kDataLoss && copy.is_ok()) {
+    spdlog::error("tombstone_file {} is damaged, and is rebuilt from its copy {}", path.string(), copy_path.string());
+    tombstones = TombstoneBatch();
+  }
   TWINFER_RETURN_IF_ERROR(tombstones);
   TWINFER_RETURN_IF_ERROR(read_spool());
   TombstoneMap merged;
-  for (const TombstoneBatch& batch : {list_tombstones(), *tombstones}) {
+  for (const TombstoneBatch& batch : {list_tombstones(), *tombstones, copy.is_ok() ? *copy : TombstoneBatch()}) {
     for (const wire::Tombstone& tombstone : batch) {
       merge_tombstone(merged, tombstone);
     }

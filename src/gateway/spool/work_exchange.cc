@@ -4,6 +4,7 @@
 #include <random>
 
 #include "admission/parameters.h"
+#include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/statistics_store.h"
 #include "gateway/spool/usage_counts.h"
 
@@ -53,10 +54,10 @@ void end_leases(Transaction& transaction, const WorkReport& report, WorkAssignme
 void fail_expired_requests(Transaction& transaction, const WorkReport& report, WorkAssignment& assignment) {
   const uint64_t now_us = transaction.get_clock_us();
   const std::vector<std::string> ids = transaction.query_ids(
-      fmt::format("SELECT request_id FROM pending WHERE deadline_us <= ?1 AND due_us <= ?1 AND {} "
-                  "ORDER BY deadline_us LIMIT ?2",
+      fmt::format("SELECT request_id FROM pending WHERE deadline_us <= ?1 AND due_us <= ?1 AND (?3 = 0 OR number > ?3) "
+                  "AND {} ORDER BY deadline_us LIMIT ?2",
                   transaction.get_claim_condition("request_id")),
-      {now_us, kMaxExpiryCount});
+      {now_us, kMaxExpiryCount, get_last_waiting_number(transaction)});
   assignment.has_more |= ids.size() == kMaxExpiryCount;
   for (RequestRow& row : load_rows(transaction, ids)) {
     // Compared as the query does, since damage may have made a value negative.
@@ -119,6 +120,8 @@ std::vector<std::string> select_claims(Transaction& transaction, const std::vect
       queues_by_key[candidates.back()] = &queue;
     }
   }
+  const uint64_t last_waiting_number = get_last_waiting_number(transaction);
+  const uint64_t min_number = last_waiting_number == 0 ? 0 : last_waiting_number + 1;
   std::ranges::shuffle(candidates, std::minstd_rand(uint32_t(transaction.get_clock_us())));
   std::map<QueueKey, std::deque<std::string>> claimable_ids;
   std::vector<std::string> claimed_ids;
@@ -126,7 +129,8 @@ std::vector<std::string> select_claims(Transaction& transaction, const std::vect
     const QueueKey key = candidates[*index];
     if (const Queue& queue = *queues_by_key.at(key);
         !claimable_ids.contains(key) && queue.request_count > slots.get_total_running_count(key)) {
-      claimable_ids[key] = lock_claimable_ids(transaction, key, queue.min_number, report, acceptor_token);
+      claimable_ids[key] =
+          lock_claimable_ids(transaction, key, std::max(queue.min_number, min_number), report, acceptor_token);
     }
     std::deque<std::string>& ids = claimable_ids[key];
     if (ids.empty()) {

@@ -1,0 +1,98 @@
+"""After a restore, only the stopped gateway0 has an outcome or an erasure, and gateway1 starts first."""
+
+import json
+import signal
+import types
+
+import pytest
+from conftest import wait_until
+from gateway_client import Gateway
+from small_models import compile_linear_model, write_scans
+from spool_operations import run_spool_command
+from test_gateway_resends import take_snapshot
+from test_lost_requests import SERVER, read_status, submit_scan
+from test_spool_disk import run_unready_gateway
+
+SECOND_REGISTRATION = b"gateway0\x18\x03"  # The fields `id` and `counter` of its tombstone.
+
+
+@pytest.fixture
+def site(run_twinfer, start_cluster, replicated_postgres, tmp_path):
+    url = replicated_postgres.create_database()
+    settings = [f"database_url={url}", "canary_fraction=0", "backfill_timeout_s=20"]
+    with start_cluster(gateways=2, dealers=2, round_trip_ms=0, gateway_set=settings) as cluster:
+        cluster.database_url = url
+        cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "chest"))
+        late, early = Gateway(cluster, "gateway0"), Gateway(cluster, "gateway1")
+        late.scan = early.scan = write_scans(tmp_path / "scans", 1) / "000.png"
+        early.wait_for_result(submit_scan(early))
+        late.wait_for_result(submit_scan(late))
+        cluster.stop_nodes(["gateway1"], signal.SIGTERM)
+        yield types.SimpleNamespace(cluster=cluster, late=late, early=early)
+
+
+def restore_and_start_early_gateway(site, restore_snapshot):
+    """Returns once it has evaluated a new scan, so it has had the time for the restored ones."""
+    if site.cluster.is_running("gateway0"):
+        site.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=False)
+    run_spool_command(site.late, "mark-restored")
+    site.cluster.restart_node("gateway1")
+    assert site.early.wait_for_result(submit_scan(site.early))["status"] == "succeeded"
+
+
+def read_final_status(gateway, request_id):
+    return wait_until(lambda: (status := read_status(gateway, request_id)) not in (503, "pending") and status, 120)
+
+
+def test_restored_request_keeps_the_failure_that_only_a_late_gateway_has_logged(site):
+    site.cluster.kill_node(SERVER)
+    request_id = submit_scan(site.late, "?priority=backfill")
+    site.cluster.kill_node("gateway0")
+    restore_snapshot = take_snapshot(site.late)
+    with run_unready_gateway(site.late):
+        assert read_final_status(site.late, request_id) == "failed"
+    site.cluster.restart_node(SERVER)
+    restore_and_start_early_gateway(site, restore_snapshot)
+    site.cluster.restart_node("gateway0")
+    assert [read_final_status(gateway, request_id) for gateway in (site.late, site.early)] == ["failed"] * 2
+
+
+def test_erased_scan_regains_no_id_and_shows_no_result(site):
+    erased_id = site.late.submit_scan(site.late.scan, key="key").json["request_id"]
+    site.late.wait_for_result(erased_id)
+    restore_snapshot = take_snapshot(site.late)
+    site.late.run_requests_command("erase", "--request-id", erased_id)
+    lost_id = submit_scan(site.late)
+    restore_and_start_early_gateway(site, restore_snapshot)
+    responses = [site.early.send_request(f"/v1/requests/{request_id}") for request_id in (erased_id, lost_id)]
+    responses.append(site.early.submit_scan(site.early.scan, key="key"))
+    responses.append(site.early.send_request("/v1/reports/release", method="POST"))
+    assert [(response.status, b"wait for gateway0" in response.body) for response in responses] == [(503, True)] * 4
+    assert erased_id not in json.dumps(site.early.send_request("/v1/status").json)
+
+    site.cluster.restart_node("gateway0")
+    assert [read_final_status(site.early, request_id) for request_id in (erased_id, lost_id)] == [404, 410]
+    resend = wait_until(lambda: site.early.submit_scan(site.early.scan, key="key").json.get("request_id"), 120)
+    assert resend != erased_id
+
+
+def test_restored_request_is_evaluated_after_the_removal_of_a_lost_gateway(site):
+    def remove_gateway(name):
+        arguments = ["spool", "remove-gateway", "--config", site.early.config_file, "--name", name]
+        return site.cluster.run_twinfer(*arguments, check=False).returncode
+
+    site.cluster.kill_node(SERVER)
+    request_id = submit_scan(site.late)
+    restore_snapshot = take_snapshot(site.late)
+    site.cluster.restart_node(SERVER)
+    restore_and_start_early_gateway(site, restore_snapshot)
+    assert (remove_gateway("gateway"), read_status(site.early, request_id)) == (1, 503)
+    assert remove_gateway("gateway0") == 0
+    assert read_final_status(site.early, request_id) == "succeeded"
+
+    site.cluster.restart_node("gateway0")
+    wait_until(lambda: SECOND_REGISTRATION in site.early.tombstone_file.read_bytes(), 120)
+    site.cluster.kill_node("gateway1")
+    restore_and_start_early_gateway(site, restore_snapshot)
+    assert read_status(site.early, request_id) == 503
