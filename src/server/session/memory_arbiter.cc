@@ -8,6 +8,13 @@ constexpr Duration kClaimDuration = 3 * admission::kProbeInterval;
 // Of the least free memory. A pair whose bursts are further apart has the CPU time to replace what they evict.
 constexpr Duration kFreeMemoryWindow = std::chrono::minutes(1);
 
+// The lowest is evicted first. An evicted active version returns only on demand while another one holds its memory, so
+// a version that clients expect on this pair outlasts one that they do not.
+auto get_eviction_rank(const SessionVersion& version) {
+  return std::tuple(version.demand.has_live_requests(), version.demand.get_state() != admission::VersionState::kStandby,
+                    version.demand.get_request_time());
+}
+
 }  // namespace
 
 void MemoryArbiter::redistribute_memory() {
@@ -63,7 +70,7 @@ SessionVersions::value_type* MemoryArbiter::find_evictable_version(bool must_be_
     if (version.pool != nullptr && !version.demand.is_unmet() && version.pool->is_idle() && !has_claim(entry.first) &&
         (version.demand.get_state() == admission::VersionState::kStandby ||
          (!must_be_standby && !version.demand.has_live_requests())) &&
-        (oldest == nullptr || version.demand.get_request_time() < oldest->second.demand.get_request_time())) {
+        (oldest == nullptr || get_eviction_rank(version) < get_eviction_rank(oldest->second))) {
       oldest = &entry;
     }
   }
@@ -158,7 +165,7 @@ bool MemoryArbiter::free_claimed_memory() {
     return false;
   }
   auto* const oldest = std::ranges::min(holders, {}, [](const auto* entry) {
-    return std::pair(!entry->second.pool->has_weight_mask(), entry->second.demand.get_request_time());
+    return std::pair(!entry->second.pool->has_weight_mask(), get_eviction_rank(entry->second));
   });
   loader_.evict_version(oldest->first);
   return true;
