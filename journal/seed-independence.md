@@ -28,6 +28,9 @@ The earlier policy did not run on these seeds, so it is not known which of the f
 
 - `Capacity...` had lost a request on 1 of 24 seeds. Short deadlines now get their turn.
 - An attempt that failed in its request's last moments ended it without the outage as the cause. `...EndsShorterDeadlines...` failed on two of CI's three seeds once the order had changed.
+- `...WithOneRunningScan` showed a [retry without a demand](bugs/retry-states-no-demand.md), and `OtherPairsTakeOver...` the [eviction of a placed model](bugs/placed-model-is-evicted-first.md).
+- `PausedPair...` was wrong. On seed 11 only three scans arrived in its window, the paused pair's penalty was 0, and each tie between the two idle pairs went to the other. It now bounds the penalty itself
+  after 3 s, and submits a study then, which two healthy pairs share. All three pass on 16 seeds.
 
 ## Open
 
@@ -36,8 +39,6 @@ The earlier policy did not run on these seeds, so it is not known which of the f
 | `...WaitsBehindNewRequests` | These seeds offer 4.8 to 5.0 of 5.9 scans/s after the cut, and the 90th percentile is 5.3 to 8.5 s. The backlog fills half of the slack, which the link needs to stay busy, so a burst has only the other half. Pausing the backlog after a new scan has waited was not tried |
 | `ThreeTimesCapacity...` | 1.13 and 1.29 timely results per second, against a limit of 1.35, probably from the yielding before an overload is detected. Seed 10 also has a p99 of 3.25 s beside the flood |
 | `HasTheBundles...` | Only two of the study's three scans find a bundle |
-| `...WithOneRunningScan` | A flood of another model wins the only slot for 30 s. It now yields its tokens while the blocked model has an offer, which did not suffice |
-| The other two | Not examined |
 
-CI runs one seed of each as an expected failure: 8, 10, 1, 11 and 6 for `...WaitsBehindNewRequests`, `ThreeTimesCapacity...`, `...WithOneRunningScan`, `PausedPair...` and `OtherPairsTakeOver...`.
+CI runs seed 8 of `...WaitsBehindNewRequests` and seed 10 of `ThreeTimesCapacity...` as expected failures.
 The failing seeds move with the product: at c1d1eafb, the first passes on 4 and 14, and has a 90th percentile of 11.8 s on 8. `HasTheBundles...` now passes on seeds 1 to 15, so it has no expected failure.

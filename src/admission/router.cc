@@ -334,9 +334,10 @@ Demands Router::find_demands(PairId pair_id, TimePoint now, Congestion congestio
         break;
       }
     }
+    // The next report answers a demand. A retry without one would only race with the clients that have offers.
     for (const Priority priority : kPriorities) {
-      visit_requests(queue.recent, priority, now, std::not_fn(add_demand));
-      visit_requests(queue.bulk, priority, now, std::not_fn(add_demand));
+      visit_requests(queue.recent, priority, now + kReportInterval, std::not_fn(add_demand));
+      visit_requests(queue.bulk, priority, now + kReportInterval, std::not_fn(add_demand));
     }
   }
   return demands;

@@ -79,9 +79,10 @@ function(twinfer_add_failing_seed executable name seed)
 endfunction()
 twinfer_add_failing_seed(simulated_load_test BacklogAboveTheSpareCapacityWaitsBehindNewRequests/Mask4096Seed0 8)
 twinfer_add_failing_seed(simulated_load_test ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat/Mask1Seed0 10)
-twinfer_add_failing_seed(simulated_routing_test PausedPairIsNotMistakenForASlowOne/Mask1Seed0 11)
-twinfer_add_failing_seed(simulated_placement_test OtherPairsTakeOverAtOnceOnDemandAndLaterWithoutAny 6)
-twinfer_add_failing_seed(simulation_test ModelIsServedBesideAFloodWithOneRunningScan 1)
+add_test(NAME simulated_takeover_seed_6 COMMAND simulated_placement_test --gtest_random_seed=6
+         --gtest_filter=*.OtherPairsTakeOverAtOnceOnDemandAndLaterWithoutAny)
+add_test(NAME simulation_one_running_scan_seed_1 COMMAND simulation_test --gtest_random_seed=1
+         --gtest_filter=*.ModelIsServedBesideAFloodWithOneRunningScan)
 twinfer_add_sharded_test(fleet_model_test 4 fleet_model_test)
 twinfer_add_sharded_test(simulated_placement_test 2 simulated_placement_test)
 twinfer_add_sharded_test(simulated_transfer_test 2 simulated_transfer_test)

@@ -86,6 +86,14 @@ TEST_P(SimulatedRoutingTest, PausedPairIsNotMistakenForASlowOne) {
   }
   run_until_time(40s);
   simulation_->start_fault({.kind = FaultKind::kServerPause, .duration = 4s});
+  run_until_time(47s);
+  // Clients ignore a penalty of up to one report interval. Single scans on two idle pairs could then all go to the
+  // other.
+  const wire::LoadReport report = simulation_->get_cluster().get_servers()[0].process->server->report_load();
+  EXPECT_LE(std::chrono::microseconds(report.versions(0).penalty_us()), admission::kReportInterval);
+  for (size_t index = 0; index < admission::kStudyScanCount; ++index) {
+    submit_scan(0, 10s);
+  }
   run_until_time(65s);
   EXPECT_GT(count_results(0, 47s, 54s), 0);
 }
