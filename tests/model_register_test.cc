@@ -41,6 +41,13 @@ class ModelRegisterTest : public ::testing::Test, protected LifecycleCluster {
     loop_.run_until([this] { return other_report_.has_value(); }, 10min);
     return other_report_.value_or(make_error(ErrorCode::kDeadlineExceeded, "the command has not ended"));
   }
+  // As a command that has stalled since `start_time`.
+  Result<ServerReport> end_restriction(TimePoint start_time) {
+    const auto listing = wait_for_result<Result<client::ModelListing>>(
+        [&](auto on_done) { publisher_->list_models(on_done, start_time); });
+    return wait_for_result<Result<ServerReport>>(
+        [&](auto on_done) { publisher_->change_version(*listing, {RecordKind::kRestriction, "tiny"}, on_done); });
+  }
   Result<wire::VendorResponse> send_request(size_t index, const VendorRequest& request) {
     std::unique_ptr<transport::ModelStoreLink> link;
     return wait_for_result<Result<wire::VendorResponse>>([&](auto on_done) {
@@ -313,20 +320,40 @@ TEST_F(ModelRegisterTest, ACommandWhoseListingIsDelayedUndoesNoLaterChange) {
   }
 }
 
-// The servers keep the commands' start times only in memory.
-TEST_F(ModelRegisterTest, DISABLED_ADelayedCommandUndoesNoLaterChangeAfterARestartOfAllServers) {
+TEST_F(ModelRegisterTest, ADelayedCommandUndoesNoLaterChangeAfterARestartOfAllServers) {
   publish_versions();
   const TimePoint start_time = loop_.get_time();
   loop_.run_for(1s);
   ASSERT_TRUE(restrict_model({"north"}).is_ok());
   cut_power();
-  publisher_->list_models(
-      [this](const Result<client::ModelListing>& listing) {
-        publisher_->change_version(*listing, {RecordKind::kRestriction, "tiny"},
-                                   [this](Result<ServerReport> report) { other_report_ = std::move(report); });
-      },
-      start_time);
-  EXPECT_THAT(resume_change(), IsError(ErrorCode::kUnavailable, "another record supersedes"));
+  EXPECT_THAT(end_restriction(start_time), IsError(ErrorCode::kUnavailable, "another record supersedes"));
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+  EXPECT_TRUE(restrict_model({}).is_ok());
+}
+
+TEST_F(ModelRegisterTest, ACommandNeedsTheLogsOfHalfOfTheServersToReplaceAnUnlistedRecord) {
+  publish_versions();
+  for (const size_t restart_count : {3, 4}) {
+    ASSERT_TRUE(restrict_model({"north"}).is_ok());
+    cut_power();
+    const TimePoint start_time = loop_.get_time();
+    loop_.run_for(1s);
+    for (size_t index = 0; index < restart_count; ++index) {
+      restart_server(index);
+    }
+    EXPECT_EQ(end_restriction(start_time).is_ok(), restart_count == 3);
+  }
+}
+
+TEST_F(ModelRegisterTest, ADelayedCommandUndoesNoLaterChangeThatTheLogsHaveEvicted) {
+  publish_versions();
+  const TimePoint start_time = loop_.get_time();
+  loop_.run_for(1s);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  for (size_t index = 0; index < model_store::CommandLog::kMaxEntryCount; ++index) {
+    ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  }
+  EXPECT_THAT(end_restriction(start_time), IsError(ErrorCode::kUnavailable, "another record supersedes"));
 }
 
 TEST_F(ModelRegisterTest, ADelayedAnswerDoesNotMakeAnEarlierCommandALaterOne) {

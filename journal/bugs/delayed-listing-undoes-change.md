@@ -18,9 +18,8 @@ asks up to twice more, and takes the middle of the last round trip.
 | The age of the record on the server | A copy that arrives late looks new |
 | Yield whenever the order is ambiguous | Built first. A command 15 ms from the servers yielded to one that had ended just before its start, in all 30 cases of `ARetirementUndoesNoActivationOfAThirdVersion` |
 
-**Still open.** The ages are in memory. The former rule applies if every server that had the later accept restarts during the stall, or is of an earlier release.
+The ages are in memory, so [a restart needs a rule of its own](restart-hides-later-command.md).
 
 **Cost.** Up to 256 ages of 40 bytes per vendor in each listing.
 
 **Test.** `ACommandWhoseListingIsDelayedUndoesNoLaterChange` and `ADelayedAnswerDoesNotMakeAnEarlierCommandALaterOne` in `tests/model_register_test.cc`.
-`ADelayedCommandUndoesNoLaterChangeAfterARestartOfAllServers` is an expected failure.

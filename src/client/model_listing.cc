@@ -48,30 +48,41 @@ void merge_records(const std::vector<ServerInventory>& inventories, const std::s
   listing.records.add_stored_records(std::move(records), verifier);
 }
 
-// A reported start time is never too early, so the earliest report of each command counts.
-std::set<std::string> list_later_record_digests(const std::vector<const ServerInventory*>& inventories,
-                                                TimePoint start_time) {
-  std::set<std::string> later_digests;
-  std::set<std::string> earlier_digests;
-  for (const ServerInventory* server : inventories) {
-    for (const wire::CommandAge& command : server->inventory.command_ages()) {
-      const bool is_later = server->inventory_time - std::chrono::milliseconds(command.age_ms()) > start_time;
-      (is_later ? later_digests : earlier_digests).insert(command.record_digest());
-    }
-  }
-  std::erase_if(later_digests, [&](const std::string& digest) { return earlier_digests.contains(digest); });
-  return later_digests;
-}
-
 }  // namespace
 
 std::string compute_record_digest(const wire::SignedRecord& record) {
   return std::string(model::view_as_text(model::compute_digest({model::view_as_bytes(record.SerializeAsString())})));
 }
 
+bool CommandOrder::may_be_later(const wire::SignedRecord& record) const {
+  const auto entry = is_later.find(compute_record_digest(record));
+  return entry == is_later.end() ? !is_complete : entry->second;
+}
+
+CommandOrder order_commands(const std::vector<const ServerInventory*>& inventories, size_t server_count,
+                            TimePoint start_time) {
+  CommandOrder order;
+  size_t complete_log_count = 0;
+  for (const ServerInventory* server : inventories) {
+    const auto is_after_start = [&](uint32_t age_ms) {
+      return server->inventory_time - std::chrono::milliseconds(age_ms) > start_time;
+    };
+    // A reported start time is never too early, so the earliest report of each command counts.
+    for (const wire::CommandAge& command : server->inventory.command_ages()) {
+      order.is_later.try_emplace(command.record_digest(), true).first->second &= is_after_start(command.age_ms());
+    }
+    // A server of release 0.3.0 has no log, and must not prevent a rollback.
+    if (!server->inventory.has_command_log_age_ms() || !is_after_start(server->inventory.command_log_age_ms())) {
+      ++complete_log_count;
+    }
+  }
+  order.is_complete = 2 * complete_log_count >= server_count;
+  return order;
+}
+
 Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority,
                          TimePoint start_time) {
-  Baseline baseline{start_time, list_later_record_digests(inventories, start_time)};
+  Baseline baseline{start_time};
   std::map<std::string, std::vector<uint64_t>> promised_numbers;
   for (const ServerInventory* server : inventories) {
     const wire::ModelInventory* inventory = &server->inventory;

@@ -30,14 +30,24 @@ struct VersionStatus {
   std::vector<uint32_t> ready_pair_ids;   // The pairs that hold both shares, unless the version is retired.
 };
 
+// The order of a command and those in the servers' command logs.
+struct CommandOrder {
+  // Whether the command that signed `record` may have started later.
+  bool may_be_later(const wire::SignedRecord& record) const;
+
+  // By compute_record_digest(): whether the record's command started later.
+  std::map<std::string, bool> is_later;
+  // Half of the servers have logged since before this command's start, so each later confirmed command is listed.
+  bool is_complete = true;
+};
+
 // The registers as of the first majority of answers to a command's first listing. The command replaces no later record.
 struct Baseline {
   TimePoint start_time;  // Of the command.
-  // From compute_record_digest(): the records of commands that started later, which the answers may already show.
-  std::set<std::string> later_record_digests;
   std::set<std::string> records;  // Encoded. In force or revoked.
   // By model name. Each command that starts after those answers has a higher ballot number.
   std::map<std::string, uint64_t> ballot_numbers;
+  CommandOrder command_order;  // The answers may already show a later command's records.
 };
 
 struct ModelListing {
@@ -61,6 +71,10 @@ struct ServerInventory {
 };
 
 std::string compute_record_digest(const wire::SignedRecord& record);
+
+// `inventories` are the answers of a listing of `server_count` servers, by a command that started at `start_time`.
+CommandOrder order_commands(const std::vector<const ServerInventory*>& inventories, size_t server_count,
+                            TimePoint start_time);
 
 // `is_majority`: the inventories are those of more than half of the servers.
 Baseline create_baseline(const std::vector<const ServerInventory*>& inventories, bool is_majority,

@@ -31,6 +31,16 @@ void set_upload(wire::Upload& upload, ModelVersionId version_id, size_t byte_cou
   upload.set_byte_count(byte_count);
 }
 
+std::vector<const ServerInventory*> list_answers(const QuorumCall& call) {
+  std::vector<const ServerInventory*> inventories;
+  for (const QuorumCall::Server& server : call.get_servers()) {
+    if (server.has_succeeded) {
+      inventories.push_back(&server);
+    }
+  }
+  return inventories;
+}
+
 Status check_listing_majority(const ModelListing& listing) {
   if (!listing.has_majority) {
     return describe_failures("nothing is changed, because no majority of the servers answered", listing.report);
@@ -203,12 +213,13 @@ void Publisher::request_inventory(Server& server, int request_count) {
     server.inventory_time = request_time + (loop_.get_time() - request_time) / 2;
     // The server measured the ages at some time during the request. If that decides which command started first,
     // the request is repeated, since it may have stalled in one direction.
-    const auto is_ambiguous = [&](const wire::CommandAge& command) {
-      const TimePoint tie_time = command_start_time_ + std::chrono::milliseconds(command.age_ms());
+    const auto is_ambiguous = [&](uint32_t age_ms) {
+      const TimePoint tie_time = command_start_time_ + std::chrono::milliseconds(age_ms);
       return request_time <= tie_time && tie_time < loop_.get_time();
     };
     if (request_count < kMaxInventoryRequestCount &&
-        std::ranges::any_of(server.inventory.command_ages(), is_ambiguous)) {
+        (std::ranges::any_of(server.inventory.command_ages(), is_ambiguous, &wire::CommandAge::age_ms) ||
+         (server.inventory.has_command_log_age_ms() && is_ambiguous(server.inventory.command_log_age_ms())))) {
       request_inventory(server, request_count + 1);
       return;
     }
@@ -226,13 +237,7 @@ void Publisher::request_inventory(Server& server, int request_count) {
 }
 
 Baseline Publisher::collect_baseline() const {
-  std::vector<const ServerInventory*> inventories;
-  for (const Server& server : call_.get_servers()) {
-    if (server.has_succeeded) {
-      inventories.push_back(&server);
-    }
-  }
-  return create_baseline(inventories, call_.has_majority(), command_start_time_);
+  return create_baseline(list_answers(call_), call_.has_majority(), command_start_time_);
 }
 
 void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done, std::optional<TimePoint> start_time) {
@@ -249,6 +254,8 @@ void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done, std::o
                        listing.report = std::move(report);
                        listing.has_majority = call_.has_majority();
                        listing.baseline = listing.has_majority ? std::move(listing_baseline_) : collect_baseline();
+                       listing.baseline.command_order =
+                           order_commands(list_answers(call_), call_.get_servers().size(), command_start_time_);
                        on_done(std::move(listing));
                      });
 }

@@ -23,7 +23,8 @@ Status check_not_overtaken(const RegisterValue& value, const std::vector<model::
     const model::VerifiedRecord& later_record = value.records.get_records().at(key);
     if (!replaced.is_forced || later_record.version_id == replaced.version_id) {
       return make_error(ErrorCode::kUnavailable,
-                        "not in force: another record supersedes the change: {}, made while this command was running",
+                        "not in force: another record supersedes the change: {}, made while this command was "
+                        "running, or before a restart of the servers during it",
                         model::describe_record(later_record));
     }
   }
@@ -212,7 +213,7 @@ std::set<std::string> RegisterProposer::find_overtaken_keys(const model::RecordS
       find_latest_vote().accepted_number() <=
       (baseline_number == change_.baseline.ballot_numbers.end() ? 0 : baseline_number->second);
   const auto is_later = [&](const wire::SignedRecord& record) {
-    if (change_.baseline.later_record_digests.contains(compute_record_digest(record))) {
+    if (change_.baseline.command_order.may_be_later(record)) {
       return true;
     }
     if (precedes_baseline) {

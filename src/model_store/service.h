@@ -71,7 +71,7 @@ class ModelService {
   Callback<bool(ModelVersionId)> lacks_bundles_;
   Callback<bool(ModelVersionId)> abandon_preparation_;
   ServerRequestHandler handle_server_request_;
-  CommandLog command_log_;
+  CommandLog command_log_{loop_.get_time()};
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
   Callback<bool(ModelVersionId)> serves_no_version_ = [](ModelVersionId) { return false; };
