@@ -556,7 +556,7 @@ TEST_F(ModelLifecycleTest, ANewServerServesNoVersionWhileTheActivationHasNoCa) {
   EXPECT_TRUE(is_serving(0, first_, /*names_version=*/true));
 }
 
-TEST_F(ModelLifecycleTest, DISABLED_TheRemovalOfACaRestoresNoRevokedRetirement) {
+TEST_F(ModelLifecycleTest, TheRemovalOfACaRestoresNoRevokedRetirement) {
   publish_versions();
   use_vendor(renewed_vendor_);
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
@@ -566,6 +566,21 @@ TEST_F(ModelLifecycleTest, DISABLED_TheRemovalOfACaRestoresNoRevokedRetirement) 
   reload_servers();
   restart_server(1);
   EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true) && is_serving(1, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, AWithdrawnRevocationLeavesARetirementThatOutlastsItsCa) {
+  publish_versions();
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  for (std::set<std::string>* names : {&verifier_.revoked_names, &verifier_.untrusted_names}) {
+    names->insert(renewed_vendor_.name);
+    reload_servers();
+  }
+  verifier_.revoked_names = verifier_.untrusted_names = {};
+  reload_servers();
+  verifier_.untrusted_names = {renewed_vendor_.name};
+  cut_power();
+  EXPECT_FALSE(is_serving(0, second_, /*names_version=*/true));
 }
 
 TEST_F(ModelLifecycleTest, AnActivationEndsAnUnverifiableRetirementPermanently) {
@@ -583,7 +598,7 @@ TEST_F(ModelLifecycleTest, AnActivationEndsAnUnverifiableRetirementPermanently) 
   EXPECT_TRUE(is_serving(0, first_, /*names_version=*/true) && is_serving(1, first_, /*names_version=*/true));
 }
 
-TEST_F(ModelLifecycleTest, DISABLED_AnEndedRestrictionSuspendsNothingAfterTheRemovalOfItsFormerOwnersCa) {
+TEST_F(ModelLifecycleTest, AnEndedRestrictionSuspendsNothingAfterTheRemovalOfItsFormerOwnersCa) {
   publish_versions();
   ASSERT_TRUE(restrict_model({}).is_ok());
   verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};

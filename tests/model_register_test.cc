@@ -48,6 +48,20 @@ class ModelRegisterTest : public ::testing::Test, protected LifecycleCluster {
     return wait_for_result<Result<ServerReport>>(
         [&](auto on_done) { publisher_->change_version(*listing, {RecordKind::kRestriction, "tiny"}, on_done); });
   }
+  void transfer_name(const identity::Identity& owner) {
+    verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", owner.organisation}};
+    reload_servers();
+    use_vendor(owner);
+  }
+  void remove_assignment() {
+    verifier_.assigned_owners = vendor_verifier_.assigned_owners = {};
+    reload_servers();
+  }
+  void restore_server(size_t index, const std::map<std::string, std::string>& files) {
+    disks_[index]->files = disks_[index]->durable_files = files;
+    restart_server(index);
+    start_replication(index);
+  }
   Result<wire::VendorResponse> send_request(size_t index, const VendorRequest& request) {
     std::unique_ptr<transport::ModelStoreLink> link;
     return wait_for_result<Result<wire::VendorResponse>>([&](auto on_done) {
@@ -495,11 +509,6 @@ TEST_F(ModelRegisterTest, OnlyTheOwnerOfANameGetsAPromiseOrItsAcceptedValue) {
 TEST_F(ModelRegisterTest, TheReturnOfANameRestoresNoRecordThatTheOtherOwnerHasReplaced) {
   publish_versions();
   ASSERT_TRUE(restrict_model({"north", "south"}).is_ok());
-  const auto transfer_name = [this](const identity::Identity& owner) {
-    verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", owner.organisation}};
-    reload_servers();
-    use_vendor(owner);
-  };
   transfer_name(other_vendor_);
   ASSERT_TRUE(restrict_model({"north"}).is_ok() && change_version(RecordKind::kActivation, second_).is_ok());
   transfer_name(vendor_);
@@ -508,6 +517,42 @@ TEST_F(ModelRegisterTest, TheReturnOfANameRestoresNoRecordThatTheOtherOwnerHasRe
   ASSERT_TRUE(restrict_model({"north"}).is_ok());
   EXPECT_FALSE(is_serving(0, first_));
   EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok() && is_serving(0, second_));
+}
+
+TEST_F(ModelRegisterTest, ARestoredServerAdoptsTheLastOwnerBeforeItServes) {
+  publish_versions();
+  for (const auto& [owner, version] : {std::pair(&other_vendor_, &second_), std::pair(&vendor_, &first_)}) {
+    const auto backup = disks_[0]->durable_files;
+    transfer_name(*owner);
+    ASSERT_TRUE(restrict_model({"north"}).is_ok() && change_version(RecordKind::kActivation, *version).is_ok());
+    remove_assignment();
+    cut_power();
+    restore_server(0, backup);
+    ASSERT_TRUE(loop_.run_until([this] { return processes_[0]->catalog.check_caught_up().is_ok(); }, 5s));
+    EXPECT_TRUE(is_serving(0, *version) && check_access(0, "north").is_ok() && !check_access(0, "south").is_ok());
+    cut_power();
+    EXPECT_EQ(processes_[0]->catalog.get_records().find_owner("tiny"), owner->organisation);
+  }
+}
+
+TEST_F(ModelRegisterTest, NeitherAnOldDiskNorAnOldClusterFileReturnsANameToItsFormerOwner) {
+  transfer_name(vendor_);
+  publish_versions();
+  const auto backup = disks_[0]->durable_files;
+  transfer_name(other_vendor_);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  transfer_name(vendor_);  // The former owner's activation is still stored, and it makes no change.
+  remove_assignment();
+  set_isolated({0}, true);
+  restore_server(0, backup);
+  start_replication(2);
+  loop_.run_for(10s);
+  set_isolated({0}, false);
+  loop_.run_for(1min);
+  for (const auto& process : processes_) {
+    EXPECT_EQ(process->catalog.get_records().find_owner("tiny"), other_vendor_.organisation);
+  }
+  EXPECT_FALSE(is_serving(0, first_) || check_access(0, "south").is_ok());
 }
 
 TEST_F(ModelRegisterTest, AServerTakesOnlyAClaimOutsideTheRegister) {

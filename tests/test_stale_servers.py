@@ -51,8 +51,11 @@ def remove_assignment(cluster):
     cluster.run_command("reload")
 
 
-def restore_pair_after_transfer(cluster, models, backup_directory):
-    """Restores pair 1 to the former owner's state. Returns the new owner's version, which only hospital0 may use."""
+def restore_pair_after_transfer(cluster, models, backup_directory, *, is_recorded):
+    """Restores pair 1 to the former owner's state. Returns the new owner's version, which only hospital0 may use.
+
+    Without `is_recorded`, pair 0 has no record of the assignment, as after a transfer under release 0.3.0.
+    """
     server_names = get_server_names(1)
     publish_version(cluster, models[0])
     for name in server_names:
@@ -64,13 +67,12 @@ def restore_pair_after_transfer(cluster, models, backup_directory):
     for name in server_names:
         shutil.rmtree(get_model_directory(cluster, name))
         shutil.copytree(backup_directory / name, get_model_directory(cluster, name))
+    if not is_recorded:
+        cluster.stop_nodes(get_server_names(0), signal.SIGTERM)
+        for name in get_server_names(0):
+            (get_model_directory(cluster, name) / "chest.owner").write_text("successor")
+        cluster.restart_nodes(get_server_names(0))
     cluster.restart_nodes(server_names)
-
-    # A round rejects the new owner's 2 or 3 records before it copies shares, so 4 rejections imply a complete round.
-    def count_rejections(name):
-        return (cluster.get_node_directory(name) / "log").read_text().count("ignoring a lifecycle record of")
-
-    wait_until(lambda: all(count_rejections(name) > 3 for name in server_names), 120)
     return version
 
 
@@ -82,7 +84,13 @@ def infer_scan(cluster, scan, hospital, *flags):
 
 def test_a_restored_pair_copies_no_share_of_an_owner_that_it_rejects(start_cluster, models, scan, tmp_path):
     with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
-        version = restore_pair_after_transfer(cluster, models, tmp_path)
+        version = restore_pair_after_transfer(cluster, models, tmp_path, is_recorded=False)
+
+        # A round rejects the new owner's 2 or 3 records before it copies shares, so 4 rejections imply a whole round.
+        def count_rejections(name):
+            return (cluster.get_node_directory(name) / "log").read_text().count("ignoring a lifecycle record of")
+
+        wait_until(lambda: all(count_rejections(name) > 3 for name in get_server_names(1)), 120)
         paths = [get_model_directory(cluster, name) / f"{version}.share" for name in get_server_names(1)]
         assert not any(path.exists() for path in paths)
         assert infer_scan(cluster, scan, "hospital1", "--version", version, "--deadline-s", 5).returncode != 0
@@ -94,12 +102,15 @@ def test_a_restored_pair_copies_no_share_of_an_owner_that_it_rejects(start_clust
         assert infer_scan(cluster, scan, "hospital1", "--version", version, "--deadline-s", 5).returncode != 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a transfer of a name leaves no record")
-def test_a_restored_pair_adopts_the_new_owner(start_cluster, models, tmp_path):
+def test_a_restored_pair_adopts_the_new_owner(start_cluster, models, scan, tmp_path):
     with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
-        restore_pair_after_transfer(cluster, models, tmp_path)
-        if b"successor" not in (get_model_directory(cluster, "pair1-party0") / "chest.owner").read_bytes():
-            pytest.fail("the restored server keeps the former owner")
+        version = restore_pair_after_transfer(cluster, models, tmp_path, is_recorded=True)
+        paths = [get_model_directory(cluster, name) / f"{version}.share" for name in get_server_names(1)]
+        wait_until(lambda: all(path.exists() for path in paths), 120)
+        assert b"successor" in (get_model_directory(cluster, "pair1-party0") / "chest.owner").read_bytes()
+        cluster.stop_nodes(get_server_names(0), signal.SIGTERM)
+        assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
+        assert infer_scan(cluster, scan, "hospital1", "--deadline-s", 5).returncode != 0
 
 
 def test_a_restarted_gateway_keeps_the_new_owner(start_cluster, models, scan):

@@ -9,7 +9,7 @@
 **Fix.** A former owner's restriction to all hospitals suspends nothing while its certificate is valid. Servers report a restriction to each other only if it excludes a hospital, so one that
 has missed a later restriction is still suspended by the others.
 
-**Still open.** A tester of the fix (a model) found that a restart after the former owner's CA replacement suspends the model.
+A tester of the fix (a model) found that a restart after the former owner's CA replacement suspended the model, which is [fixed too](removed-ca-revives-records.md).
 
 **Failed attempt.** A server deleted that record as soon as it had verified it. A second tester (a model) showed that a mistaken transfer then undid the confirmed `--all-hospitals`, so the deletion is undone.
 
@@ -17,4 +17,4 @@ has missed a later restriction is still suspended by the others.
 
 **Cost.** None.
 
-**Test.** `ATransferSuspendsNoModelWhoseRestrictionHadEnded` and the expected failure `AnEndedRestrictionSuspendsNothing…` in `tests/model_lifecycle_test.cc`.
+**Test.** `ATransferSuspendsNoModelWhoseRestrictionHadEnded` and `AnEndedRestrictionSuspendsNothing…` in `tests/model_lifecycle_test.cc`.

@@ -9,11 +9,9 @@ an excluded hospital, and `status` exited with 0.
 
 **Fix.** A server copies no share of a name for which its source has another owner. `status` then reports the missing share.
 
-**Rejected.** Adopting the source's owner: a vendor that wins a name on one empty server would take it on all. A replicated transfer count would order the owners. It changes
-the owner file and the inventory, and was not tried.
+**Rejected.** Adopting the source's owner: a vendor that wins a name on one empty server would take it on all.
 
-**Still open.** The restored server keeps the former owner, and serves that owner's versions under that owner's records. `infer` by name fails with `the servers disagree` until
-`model_names` lists the name again. `test_a_restored_pair_adopts_the_new_owner` is an expected failure.
+The restored server still kept the former owner, until [assignments were recorded](restored-server-serves-former-owner.md).
 
 **Cost.** Each round lists the server's own records once more, and again after each copied share.
 

@@ -11,7 +11,7 @@ After a vendor's deletion, one returning pair gave the deleted shares to every s
 and a valid activation of the version removes it. [New servers copy it](former-owners-retirement-is-not-copied.md) with the share.
 
 **Regressions.** A tester of the fix (a model) found that a thief's retirement took effect again after the next update, and a revoked one after a routine CA replacement. A server now deletes the
-record at its version's activation. The second case is open: servers refuse new requests that name the version, until it is activated once. Serving a retired version was worse.
+record at its version's activation. The second case has [its own entry](removed-ca-revives-records.md).
 
 **Failed attempt.** A reload deleted a revoked retirement that it made unverifiable. A second tester (a model) showed that two mistaken cluster files then lost a confirmed retirement for good, so no reload deletes a record.
 
@@ -19,4 +19,4 @@ record at its version's activation. The second case is open: servers refuse new 
 
 **Cost.** `model list` shows such a version as inactive, not as retired. A returning pair keeps its share, and `status` reports that.
 
-**Test.** `ARetirementWithoutItsCa…`, the expected failure `TheRemovalOfACaRestores…`, `AnActivationEndsAnUnverifiable…`, `AServerCopiesNoShareThatItDeleted…` and `AFormerOwnersRetirementOutlasts…` in `tests/model_lifecycle_test.cc`, and `ACachedVersionStaysRetired…` in `src/client/model_resolver_test.cc`.
+**Test.** `ARetirementWithoutItsCa…`, `TheRemovalOfACaRestores…`, `AnActivationEndsAnUnverifiable…`, `AServerCopiesNoShareThatItDeleted…` and `AFormerOwnersRetirementOutlasts…` in `tests/model_lifecycle_test.cc`, and `ACachedVersionStaysRetired…` in `src/client/model_resolver_test.cc`.

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "model/digest.h"
 #include "model/manifest.h"
 
 namespace twinfer::client {
@@ -50,12 +49,8 @@ void merge_records(const std::vector<ServerInventory>& inventories, const std::s
 
 }  // namespace
 
-std::string compute_record_digest(const wire::SignedRecord& record) {
-  return std::string(model::view_as_text(model::compute_digest({model::view_as_bytes(record.SerializeAsString())})));
-}
-
 bool CommandOrder::may_be_later(const wire::SignedRecord& record) const {
-  const auto entry = is_later.find(compute_record_digest(record));
+  const auto entry = is_later.find(model::compute_record_digest(record));
   return entry == is_later.end() ? !is_complete : entry->second;
 }
 

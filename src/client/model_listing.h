@@ -35,7 +35,7 @@ struct CommandOrder {
   // Whether the command that signed `record` may have started later.
   bool may_be_later(const wire::SignedRecord& record) const;
 
-  // By compute_record_digest(): whether the record's command started later.
+  // By model::compute_record_digest(): whether the record's command started later.
   std::map<std::string, bool> is_later;
   // Half of the servers have logged since before this command's start, so each later confirmed command is listed.
   bool is_complete = true;
@@ -69,8 +69,6 @@ struct ServerInventory {
   std::string authority_key;  // In a listing: of the CA that has authenticated the server.
   TimePoint inventory_time;   // In a listing: halfway between the request and the response.
 };
-
-std::string compute_record_digest(const wire::SignedRecord& record);
 
 // `inventories` are the answers of a listing of `server_count` servers, by a command that started at `start_time`.
 CommandOrder order_commands(const std::vector<const ServerInventory*>& inventories, size_t server_count,

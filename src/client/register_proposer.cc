@@ -257,7 +257,7 @@ void RegisterProposer::send_accept() {
     change_.own_records.insert(signed_record.SerializeAsString());
     if (record.is_replaceable()) {
       wire::CommandAge& command = *change_.proposal.add_command_ages();
-      command.set_record_digest(compute_record_digest(signed_record));
+      command.set_record_digest(model::compute_record_digest(signed_record));
       command.set_age_ms(
           static_cast<uint32_t>((loop_.get_time() - change_.baseline.start_time) / std::chrono::milliseconds(1)));
     }

@@ -91,6 +91,10 @@ Status verify_record_scope(const VerifiedRecord& record, const identity::Signatu
   return {};
 }
 
+std::string compute_record_digest(const wire::SignedRecord& record) {
+  return std::string(view_as_text(compute_digest({view_as_bytes(record.SerializeAsString())})));
+}
+
 std::string get_record_key(const LifecycleRecord& record) {
   if (record.kind == RecordKind::kRetirement) {
     return fmt::format("{}.{}.retirement", record.model_name, record.version_id.to_hex());

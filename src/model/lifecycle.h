@@ -55,6 +55,9 @@ Result<VerifiedRecord> verify_lifecycle_record(const wire::SignedRecord& signed_
 // Fails unless the signer of `record` also signed its scope.
 Status verify_record_scope(const VerifiedRecord& record, const identity::SignatureVerifier& verifier);
 
+// The SHA-256 of the record with its signatures.
+std::string compute_record_digest(const wire::SignedRecord& record);
+
 // "<name>.claim", "<name>.restriction", "<name>.activation" or "<name>.<version id>.retirement".
 // Only the latest record of each key matters.
 // A retirement's key has the name, so that the owner of one name cannot retire a version of another.

@@ -22,15 +22,24 @@ RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& reco
                                      const identity::SignatureVerifier& verifier, NameStates names,
                                      std::vector<VerifiedRecord> verified_records) {
   RecordSet set;
+  set.names_.assignments = names.assignments;
+  for (const auto& [name, assignment] : names.assignments) {
+    set.names_.owners[name] = assignment.owner;
+  }
   for (const wire::SignedRecord& signed_record : records) {
     if (Result<VerifiedRecord> record = verify_lifecycle_record(signed_record, verifier); record.is_ok()) {
       verified_records.push_back(*std::move(record));
-    } else {
+    } else if (!set.add_ineffective_record(signed_record, record.get_error(), names)) {
       set.add_unverifiable_record(signed_record, record.get_error());
     }
   }
   set.add_stored_records(std::move(verified_records), verifier);
   set.add_names(std::move(names));
+  for (const auto& [key, record] : set.records_) {
+    if (record.kind == RecordKind::kRetirement && record.signer.is_revoked) {
+      set.mark_ineffective(record.model_name, record.signed_record);
+    }
+  }
   for (const std::string& name : set.previous_owner_unrestricted_names_) {
     if (!set.records_.contains(get_record_key({RecordKind::kRestriction, name}))) {
       set.names_.restricted_names.erase(name);
@@ -44,6 +53,26 @@ void RecordSet::add_unverifiable_record(const wire::SignedRecord& signed_record,
   if (const Result<LifecycleRecord> record = parse_lifecycle_record(signed_record); record.is_ok()) {
     unverifiable_records_.emplace(get_record_key(*record), *record);
   }
+}
+
+bool RecordSet::add_ineffective_record(const wire::SignedRecord& signed_record, const Error& cause,
+                                       const NameStates& names) {
+  const Result<LifecycleRecord> record = parse_lifecycle_record(signed_record);
+  if (!record.is_ok() || !names.ineffective_record_digests.contains(record->model_name) ||
+      !names.ineffective_record_digests.at(record->model_name).contains(compute_record_digest(signed_record))) {
+    return false;
+  }
+  rejected_records_.emplace_back(signed_record, cause);
+  mark_ineffective(record->model_name, signed_record);
+  if (record->kind == RecordKind::kRestriction) {
+    previous_owner_unrestricted_names_.insert(record->model_name);
+  }
+  return true;
+}
+
+NameAssignment RecordSet::get_assignment(const std::string& model_name) const {
+  const auto entry = names_.assignments.find(model_name);
+  return entry == names_.assignments.end() ? NameAssignment() : entry->second;
 }
 
 bool RecordSet::add_rejected_record(const wire::SignedRecord& signed_record,
@@ -72,6 +101,7 @@ void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const id
         previous_owner_retirements_.emplace(get_record_key(record), record);
       } else if (record.kind == RecordKind::kRestriction && record.hospital_names.empty()) {
         previous_owner_unrestricted_names_.insert(record.model_name);
+        mark_ineffective(record.model_name, record.signed_record);
       }
       rejected_records_.emplace_back(std::move(record.signed_record), status.get_error());
     } else if (is_newer(record)) {

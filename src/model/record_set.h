@@ -1,7 +1,8 @@
 // The lifecycle records in force. Servers, clients and the vendor's commands all derive a model's state from this
 // class.
 //
-// - A name belongs to the organisation to which the cluster file assigns it, or else to the signer of its first record.
+// - A name belongs to the organisation to which the cluster file assigns it, or else to that of its last recorded
+//   assignment, or else to the signer of its first record.
 // - Of the records with one key, the highest sequence wins, in any order of arrival. A forced retirement wins over an
 //   unforced one.
 // - A record whose certificate is revoked has no effect. It loses against any other, except that a revoked
@@ -9,6 +10,7 @@
 // - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital,
 //   unless its former owner had ended that restriction.
 // - A retirement outlasts the transfer of its name. One that no CA verifies any more yields only to an activation.
+// - The removal of a CA gives no effect to a record that had none.
 #pragma once
 
 #include <map>
@@ -22,10 +24,21 @@ namespace twinfer::model {
 // A revoked record above this sequence supersedes nothing, since a stolen key could otherwise use up a name's numbers.
 inline constexpr uint64_t kMaxRevokedSequence = uint64_t{1} << 62;
 
+// A server records it when it commits a change of an owner that its cluster file assigns. Of those of one operator's
+// servers, the highest number applies.
+struct NameAssignment {
+  std::string owner;
+  uint64_t number = 0;
+};
+
 // What outlasts the validity of the records.
 struct NameStates {
   std::map<std::string, std::string> owners;  // By model name.
   std::set<std::string> restricted_names;
+  std::map<std::string, NameAssignment> assignments;  // By model name.
+  // By model name, from compute_record_digest(): the owner's revoked retirements, and a former owner's restriction to
+  // all hospitals. Without their CA, only this distinguishes them from records that had an effect.
+  std::map<std::string, std::set<std::string>> ineffective_record_digests;
 };
 
 class RecordSet {
@@ -38,6 +51,11 @@ class RecordSet {
   // Replaces no owner.
   void add_names(NameStates names);
   const NameStates& get_names() const { return names_; }
+  NameAssignment get_assignment(const std::string& model_name) const;
+  // The next verify_records() applies it.
+  void set_assignment(const std::string& model_name, NameAssignment assignment) {
+    names_.assignments[model_name] = std::move(assignment);
+  }
   // Unlike check_record(), it accepts revoked signers. If several organisations signed records of one name, the signer
   // of its first activation owns it.
   void add_stored_records(std::vector<VerifiedRecord> records, const identity::SignatureVerifier& verifier);
@@ -97,6 +115,11 @@ class RecordSet {
  private:
   const VerifiedRecord* find_record(const LifecycleRecord& key) const;
   void add_unverifiable_record(const wire::SignedRecord& signed_record, const Error& cause);
+  // Adds `signed_record` as a rejected record, if `names` lists it as ineffective. Returns whether it did.
+  bool add_ineffective_record(const wire::SignedRecord& signed_record, const Error& cause, const NameStates& names);
+  void mark_ineffective(const std::string& model_name, const wire::SignedRecord& signed_record) {
+    names_.ineffective_record_digests[model_name].insert(compute_record_digest(signed_record));
+  }
   bool is_newer(const VerifiedRecord& record) const;
 
   std::map<std::string, VerifiedRecord> records_;

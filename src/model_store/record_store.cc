@@ -13,10 +13,34 @@ void log_suspension(const std::string& model_name) {
   spdlog::error("serving model {} to no hospital until its vendor runs `twinfer model restrict` again", model_name);
 }
 
+wire::NameState describe_owner(const model::NameStates& names, const std::string& model_name) {
+  wire::NameState state;
+  state.set_model_name(model_name);
+  if (const auto owner = names.owners.find(model_name); owner != names.owners.end()) {
+    state.set_owner(owner->second);
+  }
+  if (const auto assignment = names.assignments.find(model_name); assignment != names.assignments.end()) {
+    state.set_assigned_owner(assignment->second.owner);
+    state.set_assignment_number(assignment->second.number);
+  }
+  return state;
+}
+
+wire::NameState describe_owner_file(const model::NameStates& names, const std::string& model_name) {
+  wire::NameState state = describe_owner(names, model_name);
+  if (const auto digests = names.ineffective_record_digests.find(model_name);
+      digests != names.ineffective_record_digests.end()) {
+    state.mutable_ineffective_record_digests()->Add(digests->second.begin(), digests->second.end());
+  }
+  return state;
+}
+
 }  // namespace
 
 void RecordStore::add_loaded_records(const std::vector<wire::SignedRecord>& records, model::NameStates names) {
-  saved_owners_ = names.owners;
+  for (const auto& [name, owner] : names.owners) {
+    saved_owners_[name] = describe_owner_file(names, name).SerializeAsString();
+  }
   adopt_records(model::RecordSet::restore_records(records, verifier_, std::move(names)));
   shares_.update_retention();
   flush_changes([](const Status& /*status*/) {});
@@ -95,10 +119,45 @@ Status RecordStore::copy_rejected_record(const wire::SignedRecord& signed_record
 
 void RecordStore::save_owners() {
   for (const auto& [name, owner] : catalog_.get_records().get_owners()) {
-    if (std::exchange(saved_owners_[name], owner) != owner) {
-      unsaved_files_[get_owner_file_name(name)] = encode_owner_file(owner);
+    const wire::NameState state = describe_owner_file(catalog_.get_records().get_names(), name);
+    if (const std::string message = state.SerializeAsString(); std::exchange(saved_owners_[name], message) != message) {
+      unsaved_files_[get_owner_file_name(name)] = encode_owner_file(state);
     }
   }
+}
+
+bool RecordStore::record_assignment(const std::string& model_name) {
+  const std::optional<std::string> owner = verifier_.find_assigned_owner(model_name);
+  const model::NameAssignment previous = catalog_.get_records().get_assignment(model_name);
+  if (!owner || *owner == previous.owner || owner != catalog_.get_records().find_owner(model_name)) {
+    return false;
+  }
+  model::RecordSet records = catalog_.get_records();
+  records.set_assignment(model_name, {*owner, previous.number + 1});
+  catalog_.set_records(std::move(records));
+  save_owners();
+  return true;
+}
+
+void RecordStore::copy_assignments(const wire::ModelInventory& inventory, Callback<void(Status)> on_done) {
+  queue_.enqueue_operation(std::move(on_done), [this, states = inventory.names()](Callback<void(Status)>& on_done) {
+    std::optional<model::RecordSet> records;
+    for (const wire::NameState& state : states) {
+      const std::string& name = state.model_name();
+      if (state.assignment_number() > catalog_.get_records().get_assignment(name).number &&
+          model::validate_model_name(name).is_ok() && identity::validate_name(state.assigned_owner()).is_ok()) {
+        spdlog::info("model name {} was last assigned to organisation {}", name, state.assigned_owner());
+        (records ? *records : records.emplace(catalog_.get_records()))
+            .set_assignment(name, {state.assigned_owner(), state.assignment_number()});
+      }
+    }
+    if (records) {
+      adopt_records(records->verify_records(verifier_));
+      shares_.update_retention();
+    }
+    records ? flush_changes(std::move(on_done)) : on_done({});
+    return Status();
+  });
 }
 
 void RecordStore::copy_names(const wire::ModelInventory& inventory, Callback<void(Status)> on_done) {
@@ -301,6 +360,11 @@ void RecordStore::commit_records(const wire::Proposal& proposal, Callback<void(S
       }
     }
   }
+  const Result<model::LifecycleRecord> ballot = model::parse_lifecycle_record(proposal.ballot());
+  queue_.enqueue_operation(keep_storage_failure, [this, ballot](auto& on_done) {
+    ballot.is_ok() && record_assignment(ballot->model_name) ? flush_changes(std::move(on_done)) : on_done(Status());
+    return Status();
+  });
   queue_.enqueue_operation(std::move(on_done), [failure](Callback<void(Status)>& on_done) {
     on_done(*failure);
     return Status();
@@ -337,9 +401,7 @@ void RecordStore::list_records(wire::ModelInventory& inventory,
       names.owners.try_emplace(name);
     }
     for (const auto& [name, owner] : names.owners) {
-      wire::NameState& state = *inventory.add_names();
-      state.set_model_name(name);
-      state.set_owner(owner);
+      wire::NameState& state = *inventory.add_names() = describe_owner(names, name);
       state.set_has_restriction(catalog_.get_records().excludes_hospitals(name));
     }
   }

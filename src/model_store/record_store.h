@@ -29,6 +29,9 @@ class RecordStore {
   // As apply_record(), for a record from a hospital, which is dropped if the vendor did not sign it for `cluster`, or
   // if too many are queued.
   void apply_forwarded_record(wire::SignedRecord record, const config::ClusterConfig& cluster);
+  // Adopts the later assignments in the inventory of a server of the same operator. It must precede the inventory's
+  // records.
+  void copy_assignments(const wire::ModelInventory& inventory, Callback<void(Status)> on_done);
   // Adopts the owners and the suspensions in the inventory of a server of the same operator.
   void copy_names(const wire::ModelInventory& inventory, Callback<void(Status)> on_done);
   // Applies the verifier's new revocations and owners to the stored records.
@@ -47,7 +50,9 @@ class RecordStore {
   Status copy_rejected_record(const wire::SignedRecord& signed_record);
   // Removes the rejected record with `key` from `records`, and its file at the next flush_changes().
   void discard_rejected_record(model::RecordSet& records, const std::string& key);
-  // Adds each changed owner to `unsaved_files_`.
+  // After a commit for `model_name`. Returns whether the cluster file's assignment of that name is new.
+  bool record_assignment(const std::string& model_name);
+  // Adds each changed owner file to `unsaved_files_`.
   void save_owners();
   // Removes the files of deleted versions and discarded records, and then writes `unsaved_files_`. Runs inside an
   // operation.
@@ -62,7 +67,7 @@ class RecordStore {
   const ModelStoreLimits& limits_;
 
   size_t forwarded_record_count_ = 0;
-  std::map<std::string, std::string> saved_owners_;   // By model name.
+  std::map<std::string, std::string> saved_owners_;   // By model name. Serialized wire::NameState.
   std::map<std::string, std::string> unsaved_files_;  // By file name.
   std::set<std::string> discarded_record_keys_;       // Their files are still on the disk.
   bool is_maintenance_scheduled_ = false;

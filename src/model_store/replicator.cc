@@ -123,6 +123,7 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
   };
   const auto handle_inventory = [this, close_link, source_name = source.identity.name](
                                     const wire::VendorResponse& response, Buffer) {
+    store_.get_records().copy_assignments(response.inventory(), [](const Status& /*status*/) {});
     for (const auto& [record, record_source] : list_new_records(response.inventory(), catch_up_->seen_records)) {
       // The rounds repeat a failed record, and log it.
       store_.get_records().apply_record(
@@ -191,6 +192,7 @@ void ModelReplicator::start_round() {
   const config::Endpoint& source = *sources[random_.generate_uint64() % sources.size()];
   const auto handle_inventory = [this](const wire::VendorResponse& response, Buffer) {
     on_inventory_(response.inventory());
+    store_.get_records().copy_assignments(response.inventory(), [](const Status& /*status*/) {});
     store_.request_inventory(
         round_->lifetime.bind_callback([this, offered = response.inventory()](Result<wire::ModelInventory> own) {
           own.is_ok() ? compare_inventories(*own, offered) : fail_round(own.get_error());

@@ -10,7 +10,9 @@ namespace twinfer::model_store {
 namespace {
 
 constexpr const char* kRecordTemporaryName = "record.tmp";
+// Version 2 has only the owner, and is written if that is the whole state.
 constexpr model::Format kOwnerFormat{"owner file", "TWINOWNR", 2};
+constexpr model::Format kNameStateFormat{"owner file", "TWINOWNR", 3};
 constexpr model::Format kBallotFormat{"ballot file", "TWINBALT", 1};
 
 std::string encode_checksummed_file(const model::Format& format, const std::string& contents) {
@@ -29,11 +31,16 @@ Result<std::string> parse_checksummed_file(const model::Format& format, const st
 }
 
 // Version 1 is the bare name.
-Result<std::string> parse_owner_file(const std::string& file) {
+Result<wire::NameState> parse_owner_file(const std::string& file) {
+  wire::NameState state;
   if (identity::validate_name(file).is_ok()) {
-    return file;
+    state.set_owner(file);
+  } else if (const Result<std::string> message = parse_checksummed_file(kNameStateFormat, file);
+             !message.is_ok() || !state.ParseFromString(*message)) {
+    TWINFER_ASSIGN_OR_RETURN(const std::string owner, parse_checksummed_file(kOwnerFormat, file));
+    state.set_owner(owner);
   }
-  return parse_checksummed_file(kOwnerFormat, file);
+  return state;
 }
 
 Status check_share_identity(const model::ModelShare& share, const std::string& name, Party party) {
@@ -132,8 +139,14 @@ Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContent
     contents.records.push_back(std::move(record));
   } else if (name.ends_with(".owner")) {
     TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
-    TWINFER_ASSIGN_OR_RETURN(const std::string owner, parse_owner_file(file));
-    contents.names.owners.emplace(stem, owner);
+    TWINFER_ASSIGN_OR_RETURN(const wire::NameState state, parse_owner_file(file));
+    contents.names.owners.emplace(stem, state.owner());
+    if (state.assignment_number() > 0) {
+      contents.names.assignments[stem] = {state.assigned_owner(), state.assignment_number()};
+    }
+    for (const std::string& digest : state.ineffective_record_digests()) {
+      contents.names.ineffective_record_digests[stem].insert(digest);
+    }
   } else if (name.ends_with(".ballot")) {
     TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
     TWINFER_ASSIGN_OR_RETURN(const std::string message, parse_checksummed_file(kBallotFormat, file));
@@ -148,7 +161,11 @@ Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContent
 
 }  // namespace
 
-std::string encode_owner_file(const std::string& owner) { return encode_checksummed_file(kOwnerFormat, owner); }
+std::string encode_owner_file(const wire::NameState& state) {
+  return state.assignment_number() == 0 && state.ineffective_record_digests().empty()
+             ? encode_checksummed_file(kOwnerFormat, state.owner())
+             : encode_checksummed_file(kNameStateFormat, state.SerializeAsString());
+}
 
 std::string encode_ballot_file(const wire::RegisterState& state) {
   return encode_checksummed_file(kBallotFormat, state.SerializeAsString());

@@ -10,9 +10,9 @@ inline std::string get_share_name(ModelVersionId version_id) { return version_id
 inline std::string get_partial_name(ModelVersionId version_id) { return version_id.to_hex() + ".partial"; }
 // Only release 0.2.0 writes and reads this file. It is removed with the share.
 inline std::string get_retention_name(ModelVersionId version_id) { return version_id.to_hex() + ".retained"; }
-// Holds the organisation that last signed a valid record of the model.
+// Holds the organisation that last signed a valid record of the model, and the name's other durable state.
 inline std::string get_owner_file_name(const std::string& model_name) { return model_name + ".owner"; }
-std::string encode_owner_file(const std::string& owner);
+std::string encode_owner_file(const wire::NameState& state);
 inline std::string get_ballot_file_name(const std::string& model_name) { return model_name + ".ballot"; }
 std::string encode_ballot_file(const wire::RegisterState& state);
 
