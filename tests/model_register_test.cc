@@ -390,7 +390,48 @@ TEST_F(ModelRegisterTest, ADelayedAnswerDoesNotMakeAnEarlierCommandALaterOne) {
   EXPECT_TRUE(has_paused && resume_change().is_ok());
 }
 
-// Only the servers store a restriction.
+TEST_F(ModelRegisterTest, AHospitalsCopyOfTheClaimSuspendsAModelWhoseRestrictionAllServersHaveLost) {
+  publish_versions();
+  for (const char* excluded_name : {"south", "north"}) {  // The second backup has the first restriction.
+    const std::set<std::string> admitted_names = {excluded_name == std::string("south") ? "north" : "east"};
+    std::vector<std::map<std::string, std::string>> backups(server_count_);
+    std::ranges::transform(disks_, backups.begin(), [](const auto& disk) { return disk->durable_files; });
+    ASSERT_TRUE(restrict_model(admitted_names).is_ok());
+    wire::ModelQuery query;
+    query.set_model_name("tiny");
+    const wire::ModelAnswer answer = model_store::answer_model_query(processes_[0]->catalog, query).answer;
+    EXPECT_THAT(answer.SerializeAsString(), ::testing::Not(::testing::HasSubstr(*admitted_names.begin())));
+    std::ranges::for_each(processes_, [](auto& process) { process.reset(); });
+    for (size_t index = 0; index < server_count_; ++index) {
+      restore_server(index, backups[index]);
+    }
+    for (const wire::SignedRecord& record : answer.records()) {
+      processes_[0]->store->get_records().apply_record(record, [](const Status& /*status*/) {});
+    }
+    loop_.run_for(1min);
+    cut_power();
+    EXPECT_THAT(check_access(2, excluded_name), IsError(ErrorCode::kUnavailable, "lost"));
+    EXPECT_THAT(processes_[2]->catalog.list_unserved_names(), ::testing::ElementsAre("tiny"));
+    EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kFailedPrecondition, "lack its last restriction"));
+    ASSERT_TRUE(restrict_model(admitted_names).is_ok() && renew_records(list_models()).is_ok());
+    EXPECT_TRUE(check_access(2, *admitted_names.begin()).is_ok());
+  }
+}
+
+TEST_F(ModelRegisterTest, AThiefsClaimSuspendsNothingAfterItsRevocationAndARenewal) {
+  publish_versions();
+  const identity::Identity stolen{Role::kVendor, "vendor", "stolen"};
+  for (size_t index = 0; index < server_count_; ++index) {
+    const auto claim = model::create_restriction_claim({RecordKind::kRestriction, "tiny", 9, {}, false, {"north"}});
+    ASSERT_TRUE(apply_record(claim, stolen, index).is_ok());
+  }
+  verifier_.revoked_names = {stolen.name};
+  reload_servers();
+  EXPECT_TRUE(check_access(0, "south").is_ok());
+  EXPECT_TRUE(renew_records(list_models()).is_ok() && check_access(0, "south").is_ok());
+}
+
+// No hospital has seen the change, so the servers have the same evidence as if it had never been made.
 TEST_F(ModelRegisterTest, DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllServers) {
   publish_versions();
   std::vector<std::map<std::string, std::string>> backups(server_count_);

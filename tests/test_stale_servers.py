@@ -113,6 +113,31 @@ def test_a_restored_pair_adopts_the_new_owner(start_cluster, models, scan, tmp_p
         assert infer_scan(cluster, scan, "hospital1", "--deadline-s", 5).returncode != 0
 
 
+def test_a_gateway_shows_restored_servers_that_they_lack_a_restriction(start_cluster, models, scan, tmp_path):
+    with start_cluster(dealers=2, gateways=1, round_trip_ms=0) as cluster:
+        gateway = Gateway(cluster)
+        server_names = get_server_names(0)
+        publish_version(cluster, models[0])
+        for name in server_names:
+            shutil.copytree(get_model_directory(cluster, name), tmp_path / name)
+        version = publish_version(cluster, models[1])
+        run_command(cluster, "model", "restrict", "chest", "--hospitals", "hospital0")
+        assert gateway.send_request("/v1/models/chest/infer", scan.read_bytes()).json["model_version"] == version
+        gateway.wait_for_stored_document("chest.claim")
+        cluster.stop_nodes(["gateway0", *server_names], signal.SIGTERM)
+        for name in server_names:
+            shutil.rmtree(get_model_directory(cluster, name))
+            shutil.copytree(tmp_path / name, get_model_directory(cluster, name))
+        cluster.restart_nodes([*server_names, "gateway0"])
+        wait_until(lambda: "lost its last restriction" in run_command(cluster, "model", "list").stderr, 60)
+        run_command(cluster, "model", "publish", models[1])
+        assert infer_scan(cluster, scan, "hospital1", "--version", version, "--deadline-s", 5).returncode != 0
+
+        run_command(cluster, "model", "restrict", "chest", "--hospitals", "hospital0")
+        assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
+        assert "does not allow hospital" in infer_scan(cluster, scan, "hospital1").stderr
+
+
 def test_a_restarted_gateway_keeps_the_new_owner(start_cluster, models, scan):
     with start_cluster(dealers=2, gateways=1, round_trip_ms=0) as cluster:
         gateway = Gateway(cluster)

@@ -4,11 +4,21 @@
 
 **Symptom.** After every server with a change was restored from an earlier backup or lost its disk, the former version or an excluded hospital was served. No command said so.
 
-**Cause.** Only the servers stored the record.
+**Cause.** Gateways store activations and retirements, and give them to servers that lack them. A restriction names hospitals, so only the servers stored it.
 
-**The bug is open. The attempt below, 8b8e1dff, was undone.**
+**Fix.** `restrict` also signs the name's claim again, with the restriction's sequence and a flag. It names no hospital, so clients receive, store and forward it like an activation. A server
+with that claim and without such a restriction serves the model to nobody, until it has copied the restriction or the vendor has repeated it. `model list` and `TwinferModelNotServed` say so, and
+`renew-records` fails, since it would give the former list a new sequence. Nothing is signed again and no record takes effect again, which is what broke the first attempt.
 
-**Attempt.** A vendor's command stores each record that it has had confirmed in `CLUSTER_FILE.records/ORGANISATION/`. Every later command, also `model list`, compares those with a majority's listing,
+The flag is the claim's unused version id. A new kind or field would make servers of 0.3.0 refuse each restriction during an upgrade.
+
+**Cost.** A hospital sees when a model was last restricted. A server that has missed a restriction refuses the model for up to a round of replication, where it served the former list.
+The answers to polls of a restricted name have one more record.
+
+**What no fix can cover.** The time until a gateway that has used the name reaches a restored server, and a name that no gateway uses. The restored servers and the hospital then have the same bytes as in a history without
+the change. They could only refuse after every start of all servers until the vendor answers, and a vendor runs no service. A restriction of 0.3.0 has no such claim until it is repeated or renewed.
+
+**The first attempt, 8b8e1dff, was undone.** A vendor's command stores each record that it has had confirmed in `CLUSTER_FILE.records/ORGANISATION/`. Every later command, also `model list`, compares those with a majority's listing,
 and proposes the lost ones through the name's [register](../lifecycle-register.md) before its own work, with a warning. Servers and messages are unchanged.
 
 | Case | Decision | Why |
@@ -25,7 +35,5 @@ and proposes the lost ones through the name's [register](../lifecycle-register.m
 It needs only a later change that is no longer in force: its CA was removed, or the name went to another vendor and back. The listing then lacks a later record, so the earlier one looked lost and was signed again.
 That is worse than the bug, which needs a restore of all servers. The tester also found that a listing without a majority skipped the restoration silently, and that concurrent commands reported a false failure.
 
-**Left to try.** Restore nothing for a key of which a server holds any later record, also an invalid one. That still fails if the later record was lost too. Or only detect the loss, and refuse the command until the vendor
-repeats or discards the change.
-
-**Tests.** `DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllServers` shows the bug. `tests/test_model_listing_changes.py` fails with 8b8e1dff.
+**Tests.** `test_a_gateway_shows_restored_servers_that_they_lack_a_restriction` and `AHospitalsCopyOfTheClaimSuspendsAModelWhoseRestrictionAllServersHaveLost`.
+`DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllServers` shows the limit. `tests/test_model_listing_changes.py` fails with 8b8e1dff.

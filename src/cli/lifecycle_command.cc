@@ -206,6 +206,12 @@ Status run_list(const VendorOptions& options) {
     if (record.signer.is_revoked) {
       fmt::print(stderr, "warning: {} has no effect, since {} is revoked\n", model::describe_record(record),
                  record.signer.to_string());
+    } else if (record.announces_restriction() && runtime->check_owner(listing, record.model_name).is_ok() &&
+               listing.records.lacks_announced_restriction(record.model_name)) {
+      fmt::print(stderr,
+                 "warning: no hospital may use model {}, since the servers have lost its last restriction; run "
+                 "`twinfer model restrict` again\n",
+                 record.model_name);
     }
   }
   const Json result = {{"versions", versions}, {"failed_server_count", listing.report.failures.size()}};

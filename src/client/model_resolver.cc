@@ -341,7 +341,10 @@ Status ModelResolver::check_rejected_activations(const model::VerifiedRecord& ac
 
 void ModelResolver::send_missing_records(const Server& server, const Query& query,
                                          const wire::ModelAnswer& answer) const {
-  for (const model::VerifiedRecord* record : records_.list_current_records(query.first, query.second)) {
+  std::vector<const model::VerifiedRecord*> records = records_.list_current_records(query.first, query.second);
+  // The activation must not put a restricted model in service.
+  std::stable_partition(records.begin(), records.end(), std::mem_fn(&model::VerifiedRecord::announces_restriction));
+  for (const model::VerifiedRecord* record : records) {
     if (std::ranges::count(answer.records(), record->signed_record.record(), &wire::SignedRecord::record) == 0) {
       server.first->send_record(server.second, record->signed_record);
     }

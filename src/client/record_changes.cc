@@ -77,6 +77,9 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t sequence, get_next_sequence(change.model_name, value.max_sequence));
   change.sequence = std::max(change.sequence, sequence);
+  if (change.kind == model::RecordKind::kRestriction) {
+    return std::vector{change, model::create_restriction_claim(change)};
+  }
   return std::vector{std::move(change)};
 }
 
@@ -90,12 +93,18 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
                       model_name, model::describe_record(value.adopted_records.front()));
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t next_sequence, get_next_sequence(model_name, value.max_sequence));
+  if (value.records.lacks_announced_restriction(model_name)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "model {} is not renewed, because the servers lack its last restriction; run `twinfer model "
+                      "restrict`, and repeat the command",
+                      model_name);
+  }
   std::vector<model::LifecycleRecord> renewals;
   for (const auto& [key, record] : value.records.get_records()) {
     if (record.model_name != model_name) {
       continue;
     }
-    // A claim changes nothing that hospitals get, so it is safe to renew whoever held the key.
+    // A claim that announces nothing has no effect on hospitals, so it is safe to renew whoever held the key.
     const bool is_excluded = record.signer.is_revoked && record.kind != model::RecordKind::kClaim && !includes_revoked;
     const bool revives_retired_version = record.kind == model::RecordKind::kActivation &&
                                          (record.signer.is_revoked || value.has_ineffective_activation) &&
@@ -112,6 +121,15 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
     model::LifecycleRecord& renewal = renewals.emplace_back(record);
     // Retirements keep their order, since a model answer lists the latest.
     renewal.sequence = record.is_replaceable() ? next_sequence : std::min(record.sequence, value.max_sequence) + 1;
+    if (record.kind == model::RecordKind::kClaim) {
+      renewal.version_id = {};
+    }
+  }
+  if (const auto restriction = std::ranges::find(renewals, model::RecordKind::kRestriction, &model::LifecycleRecord::kind);
+      restriction != renewals.end()) {
+    const model::LifecycleRecord claim = model::create_restriction_claim(*restriction);
+    std::erase_if(renewals, [](const auto& renewal) { return renewal.kind == model::RecordKind::kClaim; });
+    renewals.push_back(claim);
   }
   return renewals;
 }

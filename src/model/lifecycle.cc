@@ -36,6 +36,11 @@ wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const id
   return signed_record;
 }
 
+LifecycleRecord create_restriction_claim(const LifecycleRecord& restriction) {
+  return {RecordKind::kClaim, restriction.model_name, restriction.sequence,
+          restriction.hospital_names.empty() ? ModelVersionId() : ModelVersionId{{1}}};
+}
+
 Status validate_hospital_names(const std::set<std::string>& hospital_names) {
   if (hospital_names.size() > kMaxRestrictionHospitalCount) {
     return make_error(ErrorCode::kInvalidArgument, "the restriction names {} hospitals, above the limit of {}",

@@ -2,6 +2,7 @@
 // versions.
 #pragma once
 
+#include <array>
 #include <set>
 #include <string>
 
@@ -20,17 +21,24 @@ inline constexpr size_t kMaxRestrictionHospitalCount = 512;
 
 enum class RecordKind { kActivation = 1, kRetirement = 2, kClaim = 3, kRestriction = 4 };
 
+// The order in which a server applies a name's records. After a crash between two, a claim and an activation have their
+// restriction, and a retirement has the activation that replaced its version.
+inline constexpr std::array kRecordApplicationOrder = {RecordKind::kRestriction, RecordKind::kClaim,
+                                                       RecordKind::kActivation, RecordKind::kRetirement};
+
 struct LifecycleRecord {
   RecordKind kind = RecordKind::kActivation;
   std::string model_name;
   uint64_t sequence = 0;
-  ModelVersionId version_id;             // Zero in a claim and in a restriction.
+  ModelVersionId version_id;             // Zero in a restriction. In a claim, the flag of announces_restriction().
   bool is_forced = false;                // Of a retirement: the shares are not retained for accepted requests.
   std::set<std::string> hospital_names;  // Of a restriction: organisations. Empty admits every hospital.
 
   bool has_version() const { return kind == RecordKind::kActivation || kind == RecordKind::kRetirement; }
   // Whether a later record of the same key can reverse it.
   bool is_replaceable() const { return kind == RecordKind::kActivation || kind == RecordKind::kRestriction; }
+  // Whether it is a claim that shows that the name has a restriction with at least its sequence.
+  bool announces_restriction() const { return kind == RecordKind::kClaim && version_id != ModelVersionId(); }
   bool operator==(const LifecycleRecord&) const = default;
 };
 
@@ -38,6 +46,11 @@ struct VerifiedRecord : LifecycleRecord {
   identity::RecordSigner signer;
   wire::SignedRecord signed_record;
 };
+
+// The claim that is committed with `restriction`, and announces it unless it admits all hospitals. It names none, so
+// hospitals may keep it, and show a restored server that it lacks the restriction. Release 0.3.0 refuses a record of
+// another kind or with another field, and ignores a claim's version id.
+LifecycleRecord create_restriction_claim(const LifecycleRecord& restriction);
 
 // `scope` has a signature of its own, so that a release without scopes can read the record.
 wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const identity::Signer& signer,

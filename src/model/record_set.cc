@@ -249,27 +249,38 @@ Status RecordSet::check_activation_signer(const std::string& model_name) const {
 }
 
 Status RecordSet::check_access(const std::string& model_name, const std::string& hospital_name) const {
-  if (const VerifiedRecord* restriction = find_restriction(model_name)) {
-    if (!restriction->hospital_names.empty() && !restriction->hospital_names.contains(hospital_name)) {
-      return make_error(ErrorCode::kPermissionDenied, "vendor {} does not allow hospital {} to use model {}",
-                        restriction->signer.identity.organisation, hospital_name, model_name);
-    }
-  } else if (is_suspended(model_name)) {
+  if (is_suspended(model_name)) {
     return make_error(ErrorCode::kUnavailable,
                       "no hospital may use model {} until its vendor renews its restriction, which is revoked, "
                       "rejected or lost",
                       model_name);
   }
+  if (const VerifiedRecord* restriction = find_restriction(model_name);
+      restriction != nullptr && !restriction->hospital_names.empty() &&
+      !restriction->hospital_names.contains(hospital_name)) {
+    return make_error(ErrorCode::kPermissionDenied, "vendor {} does not allow hospital {} to use model {}",
+                      restriction->signer.identity.organisation, hospital_name, model_name);
+  }
   return {};
 }
 
 bool RecordSet::is_suspended(const std::string& model_name) const {
-  return names_.restricted_names.contains(model_name) && find_restriction(model_name) == nullptr;
+  return (names_.restricted_names.contains(model_name) && find_restriction(model_name) == nullptr) ||
+         lacks_announced_restriction(model_name);
+}
+
+bool RecordSet::lacks_announced_restriction(const std::string& model_name) const {
+  const VerifiedRecord* claim = find_record({RecordKind::kClaim, model_name});
+  if (claim == nullptr || !claim->announces_restriction()) {
+    return false;
+  }
+  const auto restriction = records_.find(get_record_key({RecordKind::kRestriction, model_name}));
+  return restriction == records_.end() || restriction->second.sequence < claim->sequence;
 }
 
 bool RecordSet::excludes_hospitals(const std::string& model_name) const {
   const VerifiedRecord* restriction = find_restriction(model_name);
-  return restriction == nullptr ? is_suspended(model_name) : !restriction->hospital_names.empty();
+  return restriction == nullptr ? names_.restricted_names.contains(model_name) : !restriction->hospital_names.empty();
 }
 
 bool RecordSet::contains_record(const wire::SignedRecord& record) const {
@@ -297,6 +308,10 @@ std::vector<const VerifiedRecord*> RecordSet::list_current_records(const std::st
   records.resize(std::min(records.size(), kMaxListedRetirementCount));
   if (activation != nullptr) {
     records.insert(records.begin(), activation);
+  }
+  if (const VerifiedRecord* claim = find_record({RecordKind::kClaim, model_name});
+      claim != nullptr && (claim->announces_restriction() || names_.restricted_names.contains(model_name))) {
+    records.push_back(claim);
   }
   return records;
 }

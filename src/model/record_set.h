@@ -9,6 +9,7 @@
 //   activation or restriction still supersedes earlier ones, which the vendor may have replaced.
 // - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital,
 //   unless its former owner had ended that restriction.
+// - A name also admits no hospital while its claim announces a later restriction than the set has.
 // - A retirement outlasts the transfer of its name. One that no CA verifies any more yields only to an activation.
 // - The removal of a CA gives no effect to a record that had none.
 #pragma once
@@ -96,13 +97,15 @@ class RecordSet {
   Status check_access(const std::string& model_name, const std::string& hospital_name) const;
   // Whether the name's restriction is revoked, rejected or lost.
   bool is_suspended(const std::string& model_name) const;
-  // Whether check_access() fails for any hospital.
+  // Whether the name's claim announces a restriction that the set lacks.
+  bool lacks_announced_restriction(const std::string& model_name) const;
+  // Whether the name's stored restriction, or its invalidity, excludes any hospital.
   bool excludes_hospitals(const std::string& model_name) const;
   // Whether `record` is in force, byte for byte. Verifies nothing.
   bool contains_record(const wire::SignedRecord& record) const;
 
   // What a client and a server exchange about a name: its activation, the retirements of the activated version and of
-  // `version_id`, and the latest few retirements.
+  // `version_id`, the latest few retirements, and the claim of a name that has had a restriction.
   std::vector<const VerifiedRecord*> list_current_records(const std::string& model_name,
                                                           std::optional<ModelVersionId> version_id) const;
   // The stored activations that are revoked or rejected, of names that have none in force.

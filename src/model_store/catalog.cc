@@ -78,7 +78,7 @@ std::set<std::string> ModelCatalog::list_unserved_names() const {
       names.insert(model->version->manifest.name);
     }
   }
-  for (const std::string& name : records_.get_names().restricted_names) {
+  for (const auto& [name, owner] : records_.get_owners()) {
     if (records_.is_suspended(name) && find_active_version(name) != nullptr) {
       names.insert(name);
     }

@@ -60,7 +60,7 @@ void RecordStore::adopt_records(model::RecordSet records) {
       spdlog::error("ignoring {}: {}", model::describe_record(*record), cause.message);
     }
   }
-  for (const std::string& name : records.get_names().restricted_names) {
+  for (const auto& [name, owner] : records.get_owners()) {
     if (records.is_suspended(name)) {
       log_suspension(name);
     }
@@ -69,7 +69,7 @@ void RecordStore::adopt_records(model::RecordSet records) {
   save_owners();
 }
 
-void RecordStore::adopt_record(model::VerifiedRecord record) {
+void RecordStore::adopt_record(const model::VerifiedRecord& record) {
   const char* action = record.signer.is_revoked ? "stored without effect" : "applied";
   spdlog::info("{} {}, sequence {}, signed by {}", action, model::describe_record(record), record.sequence,
                record.signer.to_string());
@@ -82,12 +82,16 @@ void RecordStore::adopt_record(model::VerifiedRecord record) {
     catalog_.set_records(std::move(records));
   }
   if (catalog_.get_records().get_rejected_records().empty()) {
-    catalog_.put_record(std::move(record));
+    catalog_.put_record(record);
   } else {  // The record replaces the file of a rejected one, which a later cluster file must not restore from memory.
     model::RecordSet records = catalog_.get_records();
     records.remove_rejected_record(model::get_record_key(record));
-    records.put_record(std::move(record));
+    records.put_record(record);
     catalog_.set_records(std::move(records));
+  }
+  if (record.announces_restriction() && catalog_.get_records().is_suspended(record.model_name)) {
+    spdlog::error("serving model {} to no hospital until its last restriction is copied, or its vendor repeats it",
+                  record.model_name);
   }
   save_owners();
 }
@@ -299,7 +303,8 @@ void RecordStore::apply_record(wire::SignedRecord signed_record, Callback<void(S
     if (record.is_forced && catalog_.find_version(record.version_id) == nullptr) {
       shares_.delete_version(record.version_id);  // A partial or corrupt share.
     }
-    if (record.kind == model::RecordKind::kRetirement || record.kind == model::RecordKind::kRestriction) {
+    if (record.kind == model::RecordKind::kRetirement || record.kind == model::RecordKind::kRestriction ||
+        record.announces_restriction()) {
       adopt_record(record);
       unsaved_files_[key] = signed_record.SerializeAsString();
       shares_.update_retention();
@@ -347,10 +352,7 @@ void RecordStore::commit_records(const wire::Proposal& proposal, Callback<void(S
       *failure = status;
     }
   };
-  // After a crash between two files, an activation has its restriction, and a retirement the activation that replaced
-  // its version.
-  using enum model::RecordKind;
-  for (const model::RecordKind kind : {kClaim, kRestriction, kActivation, kRetirement}) {
+  for (const model::RecordKind kind : model::kRecordApplicationOrder) {
     for (const wire::SignedRecord& signed_record : proposal.records()) {
       const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
       if (record.is_ok() && record->kind == kind &&
@@ -373,10 +375,10 @@ void RecordStore::commit_records(const wire::Proposal& proposal, Callback<void(S
 
 void RecordStore::list_records(wire::ModelInventory& inventory,
                                const std::optional<std::string>& vendor_organisation) const {
-  for (const bool is_retirement : {false, true}) {  // In the order in which another server must apply them.
+  for (const model::RecordKind kind : model::kRecordApplicationOrder) {
     for (const auto& [key, record] : catalog_.get_records().get_records()) {
       const std::string& owner = record.signer.identity.organisation;
-      if ((record.kind == model::RecordKind::kRetirement) == is_retirement &&
+      if (record.kind == kind &&
           (record.kind != model::RecordKind::kRestriction || vendor_organisation.value_or(owner) == owner)) {
         *(record.signer.is_revoked ? inventory.add_revoked_records() : inventory.add_records()) = record.signed_record;
       }

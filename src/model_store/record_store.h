@@ -44,7 +44,7 @@ class RecordStore {
 
  private:
   void adopt_records(model::RecordSet records);
-  void adopt_record(model::VerifiedRecord record);
+  void adopt_record(const model::VerifiedRecord& record);
   // Stores a rejected retirement or activation, which must precede the copy of its share. It affects no version that
   // this server has or that is activated, since another vendor may have won the name on the source.
   Status copy_rejected_record(const wire::SignedRecord& signed_record);
