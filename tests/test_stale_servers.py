@@ -169,6 +169,18 @@ def test_a_restarted_gateway_keeps_the_new_owner(start_cluster, models, scan):
         wait_for_version(later_version)
 
 
+def test_publication_restores_each_lost_version_of_the_file(start_cluster, models, scan):
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        versions = [publish_version(cluster, models[0]) for _ in range(3)]
+        run_command(cluster, "model", "activate", versions[0])
+        cluster.kill_node("pair0-party1")
+        shutil.rmtree(get_model_directory(cluster, "pair0-party1"))
+        cluster.restart_node("pair0-party1")
+        run_command(cluster, "model", "publish", models[0])
+        for flags, version in [((), versions[0]), (("--version", versions[1]), versions[1])]:
+            assert json.loads(infer_scan(cluster, scan, "hospital0", *flags).stdout)["model_version"] == version
+
+
 def test_status_fails_if_no_server_has_the_active_share(start_cluster, models):
     with start_cluster(dealers=2, round_trip_ms=0) as cluster:
         version = publish_version(cluster, models[0])

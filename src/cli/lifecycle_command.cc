@@ -110,13 +110,47 @@ void add_keep_flag(CLI::App& command, bool& keeps_other_versions) {
 }
 
 // The lock on the model file serializes concurrent updates of its publication record.
+auto lock_publication_record(const PublishOptions& options) {
+  const int descriptor = open(options.model_path.c_str(), O_RDONLY | O_CLOEXEC);
+  flock(descriptor, LOCK_EX);  // A file system without locks must not prevent a publication.
+  return absl::Cleanup([descriptor] { close(descriptor); });
+}
+
 Result<std::array<model::ModelShare, 2>> prepare_shares(const PublishOptions& options,
                                                         const model::CompiledModel& model,
                                                         const model::PublicationTarget& target) {
-  const int descriptor = open(options.model_path.c_str(), O_RDONLY | O_CLOEXEC);
-  const absl::Cleanup release_lock = [descriptor] { close(descriptor); };
-  flock(descriptor, LOCK_EX);  // A file system without locks must not prevent a publication.
+  const auto lock = lock_publication_record(options);
   return model::prepare_publication(options.model_path, model, target, options.needs_new_version, get_system_random());
+}
+
+// Publishes again each recorded version of which a party has lost its share, since accepted requests may need it.
+Status restore_lost_shares(const PublishOptions& options, const model::CompiledModel& model, VendorRuntime& runtime,
+                           const client::ModelListing& listing) {
+  for (const auto& entry : listing.versions) {
+    const ModelVersionId version_id = entry.first;
+    const client::VersionStatus& status = entry.second;
+    // A party none of whose servers has answered may still have its share.
+    const auto lacks_share = [&](size_t party_index) {
+      return status.server_counts[party_index] == 0 && listing.report.server_counts[party_index] > 0;
+    };
+    if (status.is_retired || !(lacks_share(0) || lacks_share(1)) ||
+        !(status.is_active || std::ranges::max(status.server_counts) > 0)) {
+      continue;
+    }
+    const auto prepare_version = [&] {
+      const auto lock = lock_publication_record(options);
+      return model::prepare_restoration(options.model_path, model, runtime.describe_target(listing), version_id);
+    };
+    TWINFER_ASSIGN_OR_RETURN(const auto shares, prepare_version());
+    if (!shares) {
+      continue;
+    }
+    if (const Result<client::ServerReport> upload = runtime.publish_version(*shares); !upload.is_ok()) {
+      return add_context(upload.get_error(), fmt::format("cannot restore version {}", version_id.to_hex()));
+    }
+    fmt::print(stderr, "restored the lost share of version {}\n", version_id.to_hex());
+  }
+  return {};
 }
 
 // A server refuses a share or a plan above its limit before it builds the plan, so it cannot name a sufficient limit.
@@ -147,6 +181,11 @@ Status run_publish(const PublishOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
   TWINFER_ASSIGN_OR_RETURN(auto listing, runtime->list_models());
   TWINFER_RETURN_IF_ERROR(runtime->check_owner(listing, model.manifest.name));
+  if (!options.needs_new_version) {
+    if (const Status status = restore_lost_shares(options, model, *runtime, listing); !status.is_ok()) {
+      return add_sufficient_memory_limit(status.get_error(), model, runtime->get_cluster());
+    }
+  }
   TWINFER_ASSIGN_OR_RETURN(const auto shares, prepare_shares(options, model, runtime->describe_target(listing)));
   const ModelVersionId version_id = shares[0].version->id;
   warn_of_other_labels(listing, model.manifest.name, model::compute_label_digest(model.manifest));

@@ -127,6 +127,16 @@ bool belongs_to_target(const Sharing& sharing, const PublicationTarget& target) 
   });
 }
 
+// With one key for each organisation, no key has joined that party since the sharing was drawn.
+bool has_constant_party(const Sharing& sharing, const PublicationTarget& target) {
+  const std::array<AuthorityKeys, 2> keys = list_party_keys(target);
+  return std::ranges::any_of(std::array{0, 1}, [&](size_t party_index) {
+    return keys[party_index] == sharing.all_keys[party_index] &&
+           std::ranges::all_of(target.operator_keys[party_index], [](const auto& own) { return own.size() == 1; }) &&
+           !has_common_key(keys[party_index], keys[1 - party_index]);
+  });
+}
+
 Status check_new_sharing(const std::filesystem::path& model_path, const CompiledModel& model,
                          const std::vector<Sharing>& sharings, const PublicationTarget& target) {
   const Status status = check_validation_record(model.validation);
@@ -177,6 +187,30 @@ Result<std::array<ModelShare, 2>> prepare_publication(const std::filesystem::pat
   bind_to_target(sharings.front(), target);
   TWINFER_RETURN_IF_ERROR(write_sharings(model_path, model, sharings));
   return shares;
+}
+
+Result<std::optional<std::array<ModelShare, 2>>> prepare_restoration(const std::filesystem::path& model_path,
+                                                                     const CompiledModel& model,
+                                                                     const PublicationTarget& target,
+                                                                     ModelVersionId version_id) {
+  using Restoration = std::optional<std::array<ModelShare, 2>>;
+  Result<std::vector<Sharing>> sharings = read_sharings(model_path, model);
+  if (!sharings.is_ok()) {
+    return Restoration();  // prepare_publication() reports an invalid record.
+  }
+  const auto match = std::ranges::find(*sharings, version_id, &Sharing::version_id);
+  if (match == sharings->end() ||
+      !(belongs_to_target(*match, target) ||
+        (target.served_version_ids.contains(version_id) && has_constant_party(*match, target)))) {
+    return Restoration();
+  }
+  TWINFER_ASSIGN_OR_RETURN(auto shares, share_model(model, match->seed));
+  if (shares[0].version->id != version_id) {
+    return Restoration();
+  }
+  bind_to_target(*match, target);
+  TWINFER_RETURN_IF_ERROR(write_sharings(model_path, model, *sharings));
+  return Restoration(std::move(shares));
 }
 
 Result<std::set<ModelVersionId>> read_published_versions(const std::filesystem::path& model_path,

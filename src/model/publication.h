@@ -7,6 +7,7 @@
 #include <array>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -42,6 +43,15 @@ std::filesystem::path get_publication_path(const std::filesystem::path& model_pa
 Result<std::array<ModelShare, 2>> prepare_publication(const std::filesystem::path& model_path,
                                                       const CompiledModel& model, const PublicationTarget& target,
                                                       bool needs_new_version, RandomSource& random);
+
+// For a version that `target` serves or has activated, and of which at least one party has no share: its shares, or
+// nothing if the record lacks it or does not allow `target` to have it. Besides the rule above, one party's operators
+// may have any keys if a server holds the version, and the other party has only ever had its present keys. Every holder
+// of one share has then been the partner of the same operators, and so cannot hold the other share.
+Result<std::optional<std::array<ModelShare, 2>>> prepare_restoration(const std::filesystem::path& model_path,
+                                                                     const CompiledModel& model,
+                                                                     const PublicationTarget& target,
+                                                                     ModelVersionId version_id);
 
 // The recorded version ids. kNotFound if `model`, the contents of `model_path`, has not been published from there.
 Result<std::set<ModelVersionId>> read_published_versions(const std::filesystem::path& model_path,

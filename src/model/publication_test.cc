@@ -23,6 +23,15 @@ class PublicationTest : public ::testing::Test {
   ModelVersionId publish_to_target(const PublicationTarget& target, bool needs_new_version = false) {
     return (*prepare_publication(path_, model_, target, needs_new_version, random_))[0].version->id;
   }
+  // Returns whether the operators get the shares of `version_id`.
+  bool restore_to(const AuthorityKeys& party0_keys, const AuthorityKeys& party1_keys, ModelVersionId version_id,
+                  bool is_served = true) {
+    const PublicationTarget target = {
+        .operator_keys = {std::vector{party0_keys}, std::vector{party1_keys}},
+        .served_version_ids = is_served ? std::set{version_id} : std::set<ModelVersionId>()};
+    const auto shares = *prepare_restoration(path_, model_, target, version_id);
+    return shares && (*shares)[0].version->id == version_id;
+  }
 
   const std::filesystem::path path_ = fmt::format("{}publication_{}.twm", ::testing::TempDir(), getpid());
   const CompiledModel model_ = testing::build_tiny_model(1);
@@ -55,9 +64,35 @@ TEST_F(PublicationTest, ASharingFollowsAnOverlappingReplacementOfACa) {
   EXPECT_NE(publish_to({"new"}, {"b", "a"}), version_id);
 }
 
-TEST_F(PublicationTest, DISABLED_APublicationRestoresALostShareAfterTheReplacementOfACa) {
+TEST_F(PublicationTest, APublicationRestoresALostShareAfterTheReplacementOfACa) {
   const ModelVersionId version_id = publish_to({"a"}, {"b"});
+  EXPECT_TRUE(restore_to({"a"}, {"new"}, version_id));
   EXPECT_EQ(publish_to({"a"}, {"new"}), version_id);
+}
+
+TEST_F(PublicationTest, DISABLED_APublicationRestoresALostShareAfterTheReplacementOfBothCas) {
+  EXPECT_TRUE(restore_to({"c"}, {"d"}, publish_to({"a"}, {"b"})));
+}
+
+TEST_F(PublicationTest, NoSequenceOfRestorationsGivesAnOperatorBothShares) {
+  const ModelVersionId version_id = publish_to({"a"}, {"b"});
+  EXPECT_FALSE(restore_to({"a"}, {"c"}, version_id, /*is_served=*/false));
+  EXPECT_FALSE(restore_to({"b"}, {"a"}, version_id));
+  EXPECT_FALSE(restore_to({"c"}, {"d"}, version_id));
+  EXPECT_FALSE(restore_to({"a", "d"}, {"c"}, version_id));
+  EXPECT_FALSE(restore_to({"a"}, {"a", "c"}, version_id));
+  ASSERT_TRUE(restore_to({"a"}, {"c"}, version_id));
+  // The operator of "d" may be that of "b" or of "c".
+  for (const AuthorityKeys& keys : {AuthorityKeys{"b"}, AuthorityKeys{"c"}, AuthorityKeys{"b", "c"}}) {
+    EXPECT_FALSE(restore_to({"d"}, keys, version_id));
+  }
+}
+
+TEST_F(PublicationTest, ARestorationKeepsTheLatestVersionForTheNextPublication) {
+  const ModelVersionId first_id = publish_to({"a"}, {"b"});
+  const ModelVersionId second_id = publish_to_target({{std::vector<AuthorityKeys>{{"a"}}, {{"b"}}}}, true);
+  EXPECT_TRUE(restore_to({"a"}, {"b"}, first_id, /*is_served=*/false));
+  EXPECT_EQ(publish_to({"a"}, {"b"}), second_id);
 }
 
 TEST_F(PublicationTest, OnlyAModelThatTheClusterServesNeedsNoValidation) {
