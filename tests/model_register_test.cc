@@ -238,6 +238,16 @@ TEST_F(ModelRegisterTest, ARenewalOfRevokedRecordsRetiresNoActiveVersion) {
   EXPECT_TRUE(is_serving(0, second_));
 }
 
+TEST_F(ModelRegisterTest, ARenewalSignsNoOldDisksActivationOfARetiredVersion) {
+  ASSERT_TRUE(publish_version(first_).is_ok() && change_version(RecordKind::kRetirement, first_).is_ok());
+  for (size_t index = 0; index < server_count_; ++index) {
+    ASSERT_TRUE(apply_record({RecordKind::kActivation, "tiny", 1, first_[0].version->id}, vendor_, index).is_ok());
+  }
+  use_vendor(renewed_vendor_);
+  EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kFailedPrecondition, "name a retired version"));
+  EXPECT_EQ(processes_[0]->catalog.get_records().find_activation("tiny")->signer.identity, vendor_);
+}
+
 // A thief's retirement must have no effect, and the other servers cannot tell it from the renewal of a valid one.
 TEST_F(ModelRegisterTest, ARetirementOutlastsTheRevocationOfItsRenewal) {
   publish_versions();

@@ -79,7 +79,7 @@ def restore_pair_after_transfer(cluster, models, backup_directory, *, is_recorde
 def infer_scan(cluster, scan, hospital, *flags):
     prefix = cluster.directory / "credentials" / hospital
     credentials = ["--certificate", f"{prefix}.crt", "--private-key", f"{prefix}.key"]
-    return run_command(cluster, "infer", scan, "--model", "chest", *credentials, *flags, check=False)
+    return run_command(cluster, "infer", scan, "--model", "chest", "--json", *credentials, *flags, check=False)
 
 
 def test_a_restored_pair_copies_no_share_of_an_owner_that_it_rejects(start_cluster, models, scan, tmp_path):
@@ -135,7 +135,8 @@ def test_a_gateway_shows_restored_servers_that_they_lack_a_restriction(start_clu
 
         run_command(cluster, "model", "restrict", "chest", "--hospitals", "hospital0")
         assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
-        assert "does not allow hospital" in infer_scan(cluster, scan, "hospital1").stderr
+        denial = infer_scan(cluster, scan, "hospital1")
+        assert "does not allow hospital" in denial.stdout + denial.stderr
 
 
 def test_a_restarted_gateway_keeps_the_new_owner(start_cluster, models, scan):

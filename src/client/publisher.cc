@@ -442,7 +442,7 @@ void Publisher::renew_next_name(const Baseline& baseline, std::map<std::string, 
     }
     if (report.is_ok() && !skipped_records_.empty()) {
       report = make_error(ErrorCode::kFailedPrecondition,
-                          "these records are revoked, have no effect and were not renewed; if all of them are your "
+                          "these records are revoked or name a retired version, and were not renewed; if all of them are your "
                           "own, pass --include-revoked, and otherwise activate and retire versions again:\n  {}",
                           fmt::join(skipped_records_, "\n  "));
     }

@@ -86,11 +86,14 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
 Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& value, const std::string& model_name,
                                                          bool includes_revoked,
                                                          std::set<std::string>& skipped_records) {
-  if (!value.adopted_records.empty()) {
+  const auto adopted = std::ranges::find_if(value.adopted_records, [](const model::LifecycleRecord& record) {
+    return record.kind != model::RecordKind::kClaim;
+  });
+  if (adopted != value.adopted_records.end()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "model {} is not renewed, because another command left {} unfinished; check it with `twinfer "
                       "model list`, and repeat the command",
-                      model_name, model::describe_record(value.adopted_records.front()));
+                      model_name, model::describe_record(*adopted));
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t next_sequence, get_next_sequence(model_name, value.max_sequence));
   if (value.records.lacks_announced_restriction(model_name)) {
@@ -106,8 +109,10 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
     }
     // A claim that announces nothing has no effect on hospitals, so it is safe to renew whoever held the key.
     const bool is_excluded = record.signer.is_revoked && record.kind != model::RecordKind::kClaim && !includes_revoked;
+    // An old disk may have a valid activation that a revoked one had replaced before the retirement.
     const bool revives_retired_version = record.kind == model::RecordKind::kActivation &&
-                                         (record.signer.is_revoked || value.has_ineffective_activation) &&
+                                         (record.signer.is_revoked || value.has_ineffective_activation ||
+                                          value.records.find_retirement(model_name, record.version_id) != nullptr) &&
                                          has_unforced_retirement(value, record);
     if (is_excluded || revives_retired_version) {
       skipped_records.insert(

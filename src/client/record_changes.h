@@ -17,7 +17,7 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
                                                         bool was_activated);
 
 // Adds to `skipped_records` the description of each revoked record that the vendor must replace. Fails if `value` has
-// adopted records: no listing has shown them, and a stolen key may have signed them.
+// adopted records other than a claim: no listing has shown them, and a stolen key may have signed them.
 Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& value, const std::string& model_name,
                                                          bool includes_revoked, std::set<std::string>& skipped_records);
 
