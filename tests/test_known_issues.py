@@ -56,6 +56,7 @@ FIXED_SLOW_SCRIPTS = {
     "planning_delays_restart",
     "publication_stops_dealers",
     "publication_to_many_pairs_makes_no_progress",
+    "republication_omits_active_version",
     "silent_clients_exclude_other_hospitals",
     "slow_client_never_gets_masks",
     "slow_uploads_exclude_other_hospitals",
