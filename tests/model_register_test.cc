@@ -45,8 +45,9 @@ class ModelRegisterTest : public ::testing::Test, protected LifecycleCluster {
   Result<ServerReport> end_restriction(TimePoint start_time) {
     const auto listing = wait_for_result<Result<client::ModelListing>>(
         [&](auto on_done) { publisher_->list_models(on_done, start_time); });
-    return wait_for_result<Result<ServerReport>>(
-        [&](auto on_done) { publisher_->change_version(*listing, {RecordKind::kRestriction, "tiny"}, on_done); });
+    return wait_for_result<Result<ServerReport>>([&](auto on_done) {
+      publisher_->change_version(*listing, {RecordKind::kRestriction, "tiny"}, on_done);
+    });
   }
   void transfer_name(const identity::Identity& owner) {
     verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", owner.organisation}};

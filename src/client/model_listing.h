@@ -43,7 +43,7 @@ struct CommandOrder {
 
 // The registers as of the first majority of answers to a command's first listing. The command replaces no later record.
 struct Baseline {
-  TimePoint start_time;  // Of the command.
+  TimePoint start_time;           // Of the command.
   std::set<std::string> records;  // Encoded. In force or revoked.
   // By model name. Each command that starts after those answers has a higher ballot number.
   std::map<std::string, uint64_t> ballot_numbers;

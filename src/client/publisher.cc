@@ -441,10 +441,11 @@ void Publisher::renew_next_name(const Baseline& baseline, std::map<std::string, 
       return;
     }
     if (report.is_ok() && !skipped_records_.empty()) {
-      report = make_error(ErrorCode::kFailedPrecondition,
-                          "these records are revoked or name a retired version, and were not renewed; if all of them are your "
-                          "own, pass --include-revoked, and otherwise activate and retire versions again:\n  {}",
-                          fmt::join(skipped_records_, "\n  "));
+      report = make_error(
+          ErrorCode::kFailedPrecondition,
+          "these records are revoked or name a retired version, and were not renewed; if all of them are your "
+          "own, pass --include-revoked, and otherwise activate and retire versions again:\n  {}",
+          fmt::join(skipped_records_, "\n  "));
     }
     on_done(std::move(report));
   };

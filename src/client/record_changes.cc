@@ -130,7 +130,8 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
       renewal.version_id = {};
     }
   }
-  if (const auto restriction = std::ranges::find(renewals, model::RecordKind::kRestriction, &model::LifecycleRecord::kind);
+  if (const auto restriction =
+          std::ranges::find(renewals, model::RecordKind::kRestriction, &model::LifecycleRecord::kind);
       restriction != renewals.end()) {
     const model::LifecycleRecord claim = model::create_restriction_claim(*restriction);
     std::erase_if(renewals, [](const auto& renewal) { return renewal.kind == model::RecordKind::kClaim; });
