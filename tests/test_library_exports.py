@@ -67,6 +67,34 @@ def add_decomposed_einsum(builder, tokens):
     return add_attention(builder, tokens, add_weights)
 
 
+def add_keras_attention(builder, tokens):
+    """tf2onnx computes K Q^T, so the Softmax is not over the last axis."""
+
+    def add_weights(logits):
+        biased = builder.add_node("Add", logits, builder.add_weights(2, TOKEN_COUNT, TOKEN_COUNT))
+        return builder.add_node("Transpose", builder.add_node("Softmax", biased, axis=2), perm=[0, 1, 3, 2])
+
+    return add_attention(builder, tokens, add_weights)
+
+
+def add_transposed_attention(builder, tokens):
+    logits = builder.add_node("MatMul", add_heads(builder, tokens), add_heads(builder, tokens, (0, 2, 3, 1)))
+    biased = builder.add_node("Add", logits, builder.add_weights(TOKEN_COUNT, TOKEN_COUNT))
+    weights = builder.add_node("Softmax", builder.add_node("Transpose", biased, perm=[0, 1, 3, 2]), axis=-2)
+    heads = builder.add_node("MatMul", add_heads(builder, tokens, (0, 2, 3, 1)), weights)
+    return merge_heads(builder, builder.add_node("Transpose", heads, perm=[0, 1, 3, 2]))
+
+
+def add_gelu_with_transposes(builder, tokens):
+    """tf2onnx leaves the Pow of Keras's approximate GELU channels-last, and the other nodes channels-first."""
+    cube = builder.add_node("Pow", builder.add_node("Transpose", tokens, perm=[1, 2, 0]), builder.add_constant(3.0))
+    term = builder.add_node("Transpose", builder.add_node("Mul", cube, builder.add_constant(0.044715)), perm=[2, 0, 1])
+    gate = builder.add_node(
+        "Add", builder.add_node("Tanh", builder.add_node("Add", tokens, term)), builder.add_constant(1.0)
+    )
+    return builder.add_node("Mul", builder.add_node("Mul", tokens, builder.add_constant(0.5)), gate)
+
+
 def add_attention_operator(builder, tokens):
     heads = [add_heads(builder, tokens) for _ in range(3)]
     return merge_heads(builder, builder.add_node("Attention", *heads, builder.add_weights(TOKEN_COUNT, TOKEN_COUNT)))
@@ -150,6 +178,9 @@ def assert_float_graph(path, evaluate_onnx):
         add_scattered_mask,
         add_guarded_softmax,
         add_decomposed_einsum,
+        add_keras_attention,
+        add_transposed_attention,
+        add_gelu_with_transposes,
         add_attention_operator,
         add_attention_operator_with_head_counts,
         add_resized_embeddings,
@@ -227,3 +258,76 @@ def test_layers_decide_a_dynamic_channel_count(channel_count, is_channels_last, 
         compile_model(path, "--input-size", f"{SIZE},{SIZE}")
         models.append((tmp_path / "model.twm").read_bytes())
     assert models[0] == models[1]
+
+
+def test_unrestored_transposition_of_weights_is_refused(get_refusal, tmp_path):
+    def add_layer(builder, tokens):
+        return add_attention(builder, tokens, lambda logits: builder.add_node("Softmax", logits, axis=2))
+
+    assert "softmax(Q K^T" in get_refusal(save_token_model(tmp_path / "model.onnx", add_layer), activation=None)
+
+
+def test_keras_gelu_with_erfc_equals_gelu(evaluate_onnx, tmp_path):
+    """ONNX has no Erfc, but tf2onnx writes it."""
+
+    def add_erfc_gelu(builder, tokens):
+        halves, arguments = (
+            builder.add_node("Transpose", builder.add_node("Mul", tokens, builder.add_constant(factor)), perm=[0, 2, 1])
+            for factor in (0.5, -(0.5**0.5))
+        )
+        product = builder.add_node("Mul", halves, builder.add_node("Erfc", arguments))
+        return builder.add_node("Transpose", product, perm=[0, 2, 1])
+
+    batch = np.random.default_rng(0).normal(size=(1, 1, SIZE, SIZE)).astype(np.float32)
+    path = save_token_model(tmp_path / "gelu.onnx", lambda builder, tokens: builder.add_node("Gelu", tokens))
+    expected = create_session(path).run(None, {"image": batch})[0]
+    actual = evaluate_onnx(save_token_model(tmp_path / "erfc.onnx", add_erfc_gelu), batch)
+    np.testing.assert_allclose(actual, [expected] * 2, atol=1e-4)
+
+
+def save_keras_group_normalization(path, group_count, form, axes=(1, 2, 4), variance_axes=(1, 2, 4)):
+    builder = GraphBuilder()
+    features = builder.add_node("Transpose", builder.add_stem(), perm=[0, 2, 3, 1])
+    groups = add_reshape(builder, features, -1, SIZE, SIZE, group_count, 8 // group_count)
+
+    def add_mean(tensor, mean_axes=variance_axes):
+        return builder.add_node("ReduceMean", tensor, builder.add_integers(mean_axes))
+
+    def add_square(tensor):
+        return builder.add_node("Mul", tensor, tensor)
+
+    mean = add_mean(groups, axes)
+    source = groups if form == "offset" else builder.add_node("Sub", groups, mean)
+    variance = add_mean(add_square(source))
+    if form != "centered":
+        variance = builder.add_node("Sub", variance, add_square(add_mean(source)))
+        variance = builder.add_node("Max", variance, builder.add_constant(0.0))
+    scale, bias = (builder.add_weights(group_count, 8 // group_count) for _ in range(2))
+    factor = builder.add_node("Mul", add_inverse_root(builder, variance), scale)
+    if form == "offset":
+        bias = builder.add_node("Sub", bias, builder.add_node("Mul", mean, factor))
+    normalized = builder.add_node("Add", builder.add_node("Mul", source, factor), bias)
+    image = builder.add_node("Transpose", add_reshape(builder, normalized, 1, SIZE, SIZE, 8), perm=[0, 3, 1, 2])
+    return builder.save_model(
+        path, builder.add_node("Softmax", builder.add_classifier(builder.add_node("Relu", image))), opset=18
+    )
+
+
+@pytest.mark.parametrize(("group_count", "form"), [(2, "corrected"), (2, "offset"), (1, "centered"), (8, "corrected")])
+def test_keras_group_normalization_matches_onnx_runtime(group_count, form, evaluate_onnx, assert_scores, tmp_path):
+    path = save_keras_group_normalization(tmp_path / "model.onnx", group_count, form)
+    assert_float_graph(path, evaluate_onnx)
+    assert_scores(path, activation=None)
+
+
+@pytest.mark.parametrize(("axes", "variance_axes"), [((1, 2, 3), (1, 2, 3)), ((1, 4), (1, 4)), ((1, 2), (1, 2, 4))])
+def test_normalization_over_other_axes_is_refused(axes, variance_axes, get_refusal, tmp_path):
+    path = save_keras_group_normalization(tmp_path / "model.onnx", 2, "centered", axes, variance_axes)
+    assert "cannot be compiled" in get_refusal(path, activation=None)
+
+
+def test_nearest_resize_of_tf2onnx_matches_onnx_runtime(evaluate_onnx, tmp_path):
+    builder = GraphBuilder()
+    attributes = {"coordinate_transformation_mode": "tf_half_pixel_for_nn", "mode": "nearest", "nearest_mode": "floor"}
+    resized = builder.add_node("Resize", builder.add_stem(), "", builder.add_constant([1, 1, 2, 0.5]), **attributes)
+    assert_float_graph(builder.save_model(tmp_path / "model.onnx", resized), evaluate_onnx)

@@ -212,6 +212,59 @@ Result<TensorValue> swap_dimensions(const TensorValue& tensor, size_t index) {
   return create_view(tensor.node, groups);
 }
 
+// K Q^T is the logits of an attention too, so the transposed logits exchange the roles of the queries and the keys.
+Result<TensorValue> transpose_logits(const TensorValue& logits) {
+  const AttentionWeights& attention = *logits.attention;
+  if (logits.dimensions != get_logit_dimensions(attention)) {
+    return make_attention_error();
+  }
+  std::vector<Axes> groups = attention.query_groups;
+  Axes key_positions = std::exchange(groups.end()[-2], attention.key_positions);
+  TensorValue result = create_view(attention.keys, groups);
+  result.attention = {logits.node, std::move(groups), std::move(key_positions)};
+  result.dimensions = get_logit_dimensions(*result.attention);
+  if (attention.bias) {
+    Dimensions strides = compute_strides(logits.dimensions);
+    std::iter_swap(strides.end() - 2, strides.end() - 1);
+    result.attention->bias = std::make_shared<const std::vector<double>>(
+        gather_elements({logits.dimensions, *attention.bias}, result.dimensions, strides).elements);
+  }
+  return result;
+}
+
+Result<Value> transpose_weights(const OnnxNode& node, TensorValue weights) {
+  Dimensions dimensions = get_logit_dimensions(*weights.attention);
+  Dimensions permutation = create_sequence(0, std::ssize(dimensions));
+  std::iter_swap(permutation.end() - 2, permutation.end() - 1);
+  if (node.get_integers("perm", {}) != permutation ||
+      weights.dimensions != (weights.attention->is_transposed ? permute_items(dimensions, permutation) : dimensions)) {
+    return make_attention_error();
+  }
+  if (weights.attention->is_normalized) {
+    weights.dimensions = permute_items(weights.dimensions, permutation);
+    weights.attention->is_transposed = !weights.attention->is_transposed;
+  } else {
+    TWINFER_ASSIGN_OR_RETURN(weights, transpose_logits(weights));
+  }
+  return Value(std::move(weights));
+}
+
+// V^T times the transposed weights.
+Result<Value> multiply_values_and_weights(OnnxNode node, Graph& graph, TensorValue weights) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue transposed_values, node.get_tensor(0));
+  if (transposed_values.attention || transposed_values.dimensions.size() < 2) {
+    return make_attention_error();
+  }
+  TWINFER_ASSIGN_OR_RETURN(const Value values,
+                           swap_dimensions(transposed_values, transposed_values.dimensions.size() - 2));
+  node.inputs = {nullptr, &values};
+  std::iter_swap(weights.dimensions.end() - 2, weights.dimensions.end() - 1);
+  TWINFER_ASSIGN_OR_RETURN(const Value heads, multiply_weights_and_values(node, graph, weights));
+  TWINFER_ASSIGN_OR_RETURN(TensorValue result,
+                           swap_dimensions(std::get<TensorValue>(heads), weights.dimensions.size() - 2));
+  return Value(std::move(result));
+}
+
 // An input of the operator Attention as [batch, heads, tokens, head size], or with the last two exchanged.
 Result<Value> read_heads(const OnnxNode& node, size_t index, std::string_view head_count_name, bool is_transposed) {
   TWINFER_ASSIGN_OR_RETURN(TensorValue tensor, node.get_tensor(index));
@@ -267,6 +320,9 @@ Result<Value> import_attention_step(const OnnxNode& node, Graph& graph) {
   const std::string& type = node.proto.op_type();
   if (node.inputs.size() > 1 && find_attention(node.inputs[1]) != nullptr) {
     const auto& logits = std::get<TensorValue>(*node.inputs[1]);
+    if (type == "MatMul" && logits.attention->is_transposed) {
+      return multiply_values_and_weights(node, graph, logits);
+    }
     return type == "Add" && node.is_constant(0) && !logits.attention->is_normalized
                ? add_logit_bias(node, logits, **node.get_constant(0))
                : make_attention_error();
@@ -279,14 +335,26 @@ Result<Value> import_attention_step(const OnnxNode& node, Graph& graph) {
   if (type == "Identity" || (type == "Cast" && node.get_integer("to", 0) == onnx::TensorProto::FLOAT)) {
     return Value(std::move(weights));
   }
+  if (type == "Transpose") {
+    return transpose_weights(node, std::move(weights));
+  }
+  if (weights.attention->is_transposed) {
+    return make_attention_error();
+  }
   if (type == "Reshape" || type == "Squeeze" || type == "Unsqueeze") {
     return list_shape_importers().at(type)(node, graph);  // It changes only the dimensions.
   }
   if (weights.attention->is_normalized) {
     return type == "MatMul" ? multiply_weights_and_values(node, graph, weights) : make_attention_error();
   }
-  if (const int64_t axis = node.get_integer("axis", node.opset < 13 ? 1 : -1);
-      type == "Softmax" && rank > 0 && (axis == -1 || axis == rank - 1) &&
+  const int64_t axis = node.get_integer("axis", node.opset < 13 ? 1 : -1);
+  if (type == "Softmax" && node.opset >= 13 && (axis == -2 || axis == rank - 2)) {
+    TWINFER_ASSIGN_OR_RETURN(TensorValue result, transpose_logits(weights));
+    result.dimensions = weights.dimensions;
+    result.attention->is_normalized = result.attention->is_transposed = true;
+    return Value(std::move(result));
+  }
+  if (type == "Softmax" && rank > 0 && (axis == -1 || axis == rank - 1) &&
       weights.dimensions.back() == get_logit_dimensions(*weights.attention).back()) {
     weights.attention->is_normalized = true;
     return Value(std::move(weights));

@@ -1,6 +1,7 @@
 #include "compiler/onnx_functions.h"
 
 #include <numbers>
+#include <set>
 
 #include "compiler/onnx_operators.h"
 
@@ -32,6 +33,7 @@ const std::map<std::string, FunctionReader>& get_table_functions() {
       {"Celu", [](Node node) { return create_elu(node.get_float("alpha", 1), 1, node.get_float("alpha", 1)); }},
       {"Elu", [](Node node) { return create_elu(node.get_float("alpha", 1), 1, 1); }},
       {"Erf", [](Node) -> ScalarFunction { return [](double value) { return std::erf(value); }; }},
+      {"Erfc", [](Node) -> ScalarFunction { return [](double value) { return std::erfc(value); }; }},  // From tf2onnx.
       {"Gelu",
        [](Node node) -> ScalarFunction {
          return node.get_string("approximate", "none") == "tanh" ? compute_tanh_gelu : compute_gelu;
@@ -75,7 +77,8 @@ std::optional<ScalarFunction> find_piecewise_linear_function(const OnnxNode& nod
   if (type == "LeakyRelu") {
     return [slope = node.get_float("alpha", 0.01)](double value) { return value > 0 ? value : slope * value; };
   }
-  if (type == "Identity" || (type == "Cast" && node.get_integer("to", 0) == onnx::TensorProto::FLOAT)) {
+  if (type == "Identity" || type == "Transpose" ||
+      (type == "Cast" && node.get_integer("to", 0) == onnx::TensorProto::FLOAT)) {
     return std::identity();
   }
   return std::nullopt;
@@ -114,6 +117,12 @@ std::vector<ScalarFunction> list_operation_switches(ScalarOperation operation,
 
 ScalarFunction compose_functions(ScalarFunction outer, ScalarFunction inner) {
   return [outer = std::move(outer), inner = std::move(inner)](double value) { return outer(inner(value)); };
+}
+
+// An empty permutation is the identity.
+Dimensions compose_permutations(const Dimensions& outer, const Dimensions& inner) {
+  const Dimensions result = inner.empty() ? outer : outer.empty() ? inner : permute_items(inner, outer);
+  return std::ranges::is_sorted(result) ? Dimensions() : result;
 }
 
 // Whether affine maps and ReLUs compute the operation. Nothing if it is not continuous.
@@ -185,20 +194,24 @@ bool FunctionTracker::add_node(const OnnxNode& node) {
   }
   Expression result{.argument = arguments[0], .is_deferred = !*is_linear};
   std::vector<ScalarFunction> operands;
+  std::set<Dimensions> permutations;
   for (int index = 0; index < operand_count; ++index) {
     if (node.is_constant(index)) {
       operands.emplace_back([constant = *node.get_scalar(index, 0)](double /*value*/) { return constant; });
       continue;
     }
     Expression operand = compose_steps(names[index], result.argument);
+    permutations.insert(operand.permutation);
     result.step_count += operand.step_count;
     result.is_deferred = result.is_deferred || find_deferred(names[index]) != nullptr;
     operands.push_back(std::move(operand.function));
     std::ranges::move(operand.switches, std::back_inserter(result.switches));
   }
-  if (result.step_count > kMaxExpressionStepCount) {
+  if (result.step_count > kMaxExpressionStepCount || permutations.size() > 1) {
     return false;
   }
+  result.permutation = compose_permutations(
+      node.proto.op_type() == "Transpose" ? node.get_integers("perm", {}) : Dimensions(), *permutations.begin());
   if (unary_function) {
     result.function = compose_functions(*unary_function, operands[0]);
     for (const double level : list_switch_levels(node)) {
@@ -248,6 +261,7 @@ FunctionTracker::Expression FunctionTracker::compose_steps(std::string name, con
       function = compose_functions(std::move(function), step.function);
     }
     std::ranges::copy(step.switches, std::back_inserter(result.switches));
+    result.permutation = compose_permutations(result.permutation, step.permutation);
     result.step_count += step.step_count;
     name = step.argument;
   }

@@ -25,10 +25,12 @@ class FunctionTracker {
     bool is_deferred = false;
     // Functions of `argument` whose zeros are the kinks and transitions of the steps.
     std::vector<ScalarFunction> switches;
+    // Of the Transposes among the steps, which tf2onnx leaves there. Empty if they cancel.
+    Dimensions permutation;
   };
 
   // Records the result of `node` if it is an expression, and returns whether it is deferred. Each of the node's
-  // `inputs` is a constant, or null for a tensor on shares.
+  // `inputs` is a constant, or null for a tensor on shares. A Transpose must have a valid `perm`.
   bool add_node(const OnnxNode& node);
 
   // Whether an expression may have the element-wise operator `type` of get_scalar_operations().

@@ -15,6 +15,7 @@
 #include "compiler/onnx_masks.h"
 #include "compiler/onnx_normalization_patterns.h"
 #include "compiler/onnx_operators.h"
+#include "compiler/onnx_standardization.h"
 #include "compiler/output_kinds.h"
 #include "compiler/score_analysis.h"
 #include "compiler/transposition.h"
@@ -160,7 +161,7 @@ class Importer {
     std::vector<std::string> operators;
     std::vector<std::string> scalar_operators;
     for (const auto& [name, importer] : importers_) {
-      if (name != kDivisionByNormType) {
+      if (name != kDivisionByNormType && name != kStandardizationType) {
         operators.push_back(name);
       }
     }
@@ -258,6 +259,10 @@ class Importer {
         node.inputs.back() = value;
       }
     }
+    if (tensor_rank && proto.op_type() == "Transpose" &&
+        !std::ranges::is_permutation(node.get_integers("perm", {}), create_sequence(0, int64_t(*tensor_rank)))) {
+      return false;
+    }
     return tensor_rank && constant_rank <= *tensor_rank && function_tracker_.add_node(node);
   }
 
@@ -279,16 +284,24 @@ class Importer {
   // As one function if a table can hold it, and otherwise by its own importer.
   Status import_deferred_node(const onnx::NodeProto& proto, const std::string& name) {
     const FunctionTracker::Expression& expression = *function_tracker_.find_deferred(proto.output(0));
-    const auto& argument = std::get<TensorValue>(values_.at(expression.argument));
+    Result<TensorValue> argument = std::get<TensorValue>(values_.at(expression.argument));
+    if (!expression.permutation.empty()) {
+      argument = permute_dimensions(*argument, expression.permutation);
+    }
+    // A Transpose shares its input's table, and only its importer exchanges the rows and columns.
+    if (proto.op_type() == "Transpose" || !argument.is_ok() ||
+        (!expression.permutation.empty() && is_transposed_image(*argument))) {
+      return apply_importer(proto, name);
+    }
     const size_t first_new_node = graph_.nodes.size();
-    std::optional<NodeIndex> result = add_inverse_deviation(graph_, name, argument.node, expression.function);
+    std::optional<NodeIndex> result = add_inverse_deviation(graph_, name, argument->node, expression.function);
     if (!result) {
-      result = add_scalar_function(graph_, name, argument.node, expression.function, expression.switches);
+      result = add_scalar_function(graph_, name, argument->node, expression.function, expression.switches);
     }
     if (!result) {
       return apply_importer(proto, name);
     }
-    return account_result(proto, *store_value(proto.output(0), argument.replace_node(*result)),
+    return account_result(proto, *store_value(proto.output(0), argument->replace_node(*result)),
                           std::span(graph_.nodes).subspan(first_new_node));
   }
 
@@ -500,6 +513,7 @@ Result<Graph> import_onnx_file(const std::filesystem::path& path, InputSize inpu
   TWINFER_RETURN_IF_ERROR(inline_local_functions(proto));
   TWINFER_RETURN_IF_ERROR(validate_sizes(proto.graph()));
   replace_normalization_patterns(*proto.mutable_graph());
+  replace_standardizations(*proto.mutable_graph());
   replace_masked_assignments(*proto.mutable_graph());
   // The layers decide a dynamic channel count. If none fits, the import that gets furthest has the real error.
   std::optional<std::pair<size_t, Error>> failure;

@@ -7,6 +7,7 @@
 #include "compiler/function_decomposition.h"
 #include "compiler/onnx_normalization_patterns.h"
 #include "compiler/onnx_operators.h"
+#include "compiler/onnx_standardization.h"
 
 namespace twinfer::compiler {
 namespace {
@@ -31,6 +32,25 @@ Result<TensorValue> get_channel_vectors(const OnnxNode& node, const Graph& graph
   return input;
 }
 
+double get_epsilon(const OnnxNode& node) { return std::max(kMinEpsilon, node.get_float("epsilon", 1e-5)); }
+
+// Inputs 1 and 2, which are optional.
+Result<Value> add_scale_and_bias(const OnnxNode& node, Graph& graph, const TensorValue& normalized) {
+  const ring::Shape shape = graph.nodes[normalized.node].shape;
+  std::array<Matrix, 2> operands = {Matrix::Ones(1, shape.channel_count), Matrix::Zero(1, shape.channel_count)};
+  for (const size_t index : {1, 2}) {
+    if (node.has_input(index)) {
+      TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(index));
+      TWINFER_ASSIGN_OR_RETURN(operands[index - 1], broadcast_to_tensor(*constant, normalized, shape));
+    }
+  }
+  if (operands[0].rows() != 1) {
+    return make_model_error("the scale differs between positions, but may differ only between channels");
+  }
+  return Value(
+      normalized.replace_node(graph.add_affine_map(node.name + "/scale", normalized.node, operands[0], operands[1])));
+}
+
 // LayerNormalization, and RMSNormalization, which subtracts no mean and has no bias.
 template <bool kSubtractsMean>
 Result<Value> import_layer_normalization(const OnnxNode& node, Graph& graph) {
@@ -39,20 +59,39 @@ Result<Value> import_layer_normalization(const OnnxNode& node, Graph& graph) {
   const auto axis = static_cast<int64_t>(first_axis);
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input,
                            get_channel_vectors(node, graph, create_sequence(axis, std::ssize(dimensions) - axis)));
+  TWINFER_RETURN_IF_ERROR(node.get_constant(1));
+  return add_scale_and_bias(
+      node, graph,
+      input.replace_node(graph.add_normalization(node.name, input.node, kSubtractsMean, get_epsilon(node))));
+}
+
+Result<Value> import_standardization(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_parts(input));
+  const Dimensions pooled_axes = create_sequence(2, std::max<int64_t>(std::ssize(groups) - 2, 0));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions axes,
+                           normalize_axes(node.get_integers("axes", pooled_axes), groups.size()));
   const ring::Shape shape = graph.nodes[input.node].shape;
-  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* scale, node.get_constant(1));
-  TWINFER_ASSIGN_OR_RETURN(const Matrix factors, broadcast_to_tensor(*scale, input, shape));
-  Matrix offsets = Matrix::Zero(1, shape.channel_count);
-  if (node.has_input(2)) {
-    TWINFER_ASSIGN_OR_RETURN(const ConstantValue* bias, node.get_constant(2));
-    TWINFER_ASSIGN_OR_RETURN(offsets, broadcast_to_tensor(*bias, input, shape));
+  int64_t position_count = 1;
+  int64_t group_size = 1;
+  bool has_adjacent_channels = true;
+  for (const int64_t index : axes) {
+    for (const Axis& axis : groups[index]) {
+      (axis.is_position() ? position_count : group_size) *= axis.size;
+      has_adjacent_channels &= axis.is_position() || (axis.kind != AxisKind::kBatch && axis.stride == 1);
+    }
   }
-  if (factors.rows() != 1) {
-    return make_model_error("the scale differs between positions, but may differ only between channels");
+  const bool is_layer = position_count == 1 && group_size == shape.channel_count;
+  if (!has_adjacent_channels || (!is_layer && position_count != int64_t{shape.height} * shape.width)) {
+    return make_model_error(
+        "it normalizes the axes [{}] of [{}], which must hold the channels, or all positions and adjacent channels",
+        fmt::join(axes, ", "), fmt::join(input.dimensions, ", "));
   }
-  const NodeIndex normalized = graph.add_normalization(node.name, input.node, kSubtractsMean,
-                                                       std::max(kMinEpsilon, node.get_float("epsilon", 1e-5)));
-  return Value(input.replace_node(graph.add_affine_map(node.name + "/scale", normalized, factors, offsets)));
+  const NodeIndex normalized =
+      is_layer
+          ? graph.add_normalization(node.name, input.node, true, get_epsilon(node))
+          : graph.add_group_normalization(node.name, input.node, shape.channel_count / group_size, get_epsilon(node));
+  return add_scale_and_bias(node, graph, input.replace_node(normalized));
 }
 
 // InstanceNormalization, also of an image that a Reshape has grouped, and GroupNormalization.
@@ -74,8 +113,7 @@ Result<Value> import_group_normalization(const OnnxNode& node, Graph& graph) {
   const auto repeat_values = [&](const Matrix& values) -> Matrix {
     return values.replicate(shape.channel_count / parameter_count, 1).reshaped().transpose();
   };
-  const NodeIndex normalized = graph.add_group_normalization(node.name, input.node, group_count,
-                                                             std::max(kMinEpsilon, node.get_float("epsilon", 1e-5)));
+  const NodeIndex normalized = graph.add_group_normalization(node.name, input.node, group_count, get_epsilon(node));
   return Value(input.replace_node(
       graph.add_affine_map(node.name + "/scale", normalized, repeat_values(scales), repeat_values(biases))));
 }
@@ -195,6 +233,7 @@ Result<NodeIndex> add_softmax(const OnnxNode& node, Graph& graph, NodeIndex inpu
 OperatorImporters list_normalization_importers() {
   return {
       {kDivisionByNormType, import_division_by_norm},
+      {kStandardizationType, import_standardization},
       {"GroupNormalization", import_group_normalization},
       {"InstanceNormalization", import_group_normalization},
       {"LayerNormalization", import_layer_normalization<true>},

@@ -94,6 +94,10 @@ void replace_normalization_patterns(onnx::GraphProto& graph) {
       producers[node.output(0)] = &node;
     }
   }
+  remove_unused_nodes(matched_nodes, graph);
+}
+
+void remove_unused_nodes(const std::set<const onnx::NodeProto*>& matched_nodes, onnx::GraphProto& graph) {
   std::set<std::string> used_names;
   for (const auto& output : graph.output()) {
     used_names.insert(output.name());

@@ -3,6 +3,8 @@
 
 #include <onnx/onnx_pb.h>
 
+#include <set>
+
 namespace twinfer::compiler {
 
 // x / max(sqrt(sum(x^exponent) + epsilon), limit), with the divisor expanded to a shape. The operator has the first
@@ -17,5 +19,8 @@ inline constexpr const char* kNormIsMeanAttribute = "is_mean";  // Instead of th
 // Replaces each such Div, as in torch.nn.functional.normalize and in a layer normalization before opset 17. Removes the
 // nodes that only it used.
 void replace_normalization_patterns(onnx::GraphProto& graph);
+
+// Removes those of `matched_nodes`, which have one output each, that no output or remaining node reads.
+void remove_unused_nodes(const std::set<const onnx::NodeProto*>& matched_nodes, onnx::GraphProto& graph);
 
 }  // namespace twinfer::compiler

@@ -57,7 +57,9 @@ Result<std::vector<double>> read_resize_factors(const OnnxNode& node, const Dime
 std::optional<double> find_resize_offset(const OnnxNode& node, double factor) {
   const std::string mode = node.get_string("mode", "nearest");
   const std::string coordinates = node.get_string("coordinate_transformation_mode", "half_pixel");
-  if (factor == 1 && !coordinates.starts_with("tf_")) {
+  const bool rounds_down = node.get_string("nearest_mode", "floor").ends_with("floor");
+  if (factor == 1 && (!coordinates.starts_with("tf_") ||
+                      (coordinates == "tf_half_pixel_for_nn" && mode == "nearest" && rounds_down))) {
     return 0;
   }
   const bool is_centered = coordinates == "half_pixel" || coordinates == "pytorch_half_pixel";
@@ -67,7 +69,7 @@ std::optional<double> find_resize_offset(const OnnxNode& node, double factor) {
   }
   const double offset = is_centered ? (factor - 1) / 2 : 0;
   if (mode == "nearest") {
-    return node.get_string("nearest_mode", "floor").ends_with("floor") ? std::floor(offset) : std::ceil(offset);
+    return rounds_down ? std::floor(offset) : std::ceil(offset);
   }
   return mode == "linear" ? std::optional(offset) : std::nullopt;
 }
@@ -82,6 +84,9 @@ Result<Number> compute_coordinate(const std::string& mode, Number index, Number 
   }
   if (mode == "half_pixel" || mode == "pytorch_half_pixel") {
     return mode == "half_pixel" || output_size > 1 ? (index + kHalf) / scale - kHalf : 0;
+  }
+  if (mode == "tf_half_pixel_for_nn") {
+    return (index + kHalf) / scale;
   }
   if (mode == "align_corners") {
     return output_size > 1 ? index * (input_size - 1) / (output_size - 1) : 0;

@@ -120,13 +120,6 @@ Result<Value> import_unsqueeze(const OnnxNode& node, Graph& /*graph*/) {
   return reshape_input(node, dimensions);
 }
 
-template <typename Element>
-std::vector<Element> permute_items(const std::vector<Element>& items, const Dimensions& permutation) {
-  std::vector<Element> result(items.size());
-  std::ranges::transform(permutation, result.begin(), [&](int64_t index) { return items[index]; });
-  return result;
-}
-
 Result<Value> import_transpose(const OnnxNode& node, Graph& /*graph*/) {
   TWINFER_ASSIGN_OR_RETURN(const Dimensions input, node.get_dimensions(0));
   Dimensions permutation(input.size());
@@ -140,8 +133,8 @@ Result<Value> import_transpose(const OnnxNode& node, Graph& /*graph*/) {
                                  permute_items(compute_strides(input), permutation)));
   }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue tensor, node.get_view(0));
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_parts(tensor));
-  return Value(tensor.replace_view(create_view(tensor.node, permute_items(groups, permutation))));
+  TWINFER_ASSIGN_OR_RETURN(TensorValue result, permute_dimensions(tensor, permutation));
+  return Value(std::move(result));
 }
 
 // Sigmoids are joined as one sigmoid of the joined logits.

@@ -107,6 +107,11 @@ Result<std::vector<Axes>> group_parts(const TensorValue& tensor) {
   return groups;
 }
 
+Result<TensorValue> permute_dimensions(const TensorValue& tensor, const Dimensions& permutation) {
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_parts(tensor));
+  return tensor.replace_view(create_view(tensor.node, permute_items(groups, permutation)));
+}
+
 bool contains_axis(const Axes& axes, AxisKind kind) { return std::ranges::count(axes, kind, &Axis::kind) > 0; }
 
 bool holds_channels(const Axes& axes, const ring::Shape& shape) {
@@ -147,7 +152,7 @@ Result<Matrix> broadcast_to_tensor(const ConstantValue& constant, const TensorVa
     return Matrix(Matrix::Constant(1, shape.channel_count, static_cast<float>(constant.elements[0])));
   }
   // The constant is expanded only along the dimensions in which it varies, and along the channels.
-  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_position_parts(tensor));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_parts(tensor));
   const size_t first_dimension = groups.size() - constant.dimensions.size();
   bool varies_by_position = false;
   for (size_t index = first_dimension; index < groups.size(); ++index) {
@@ -155,12 +160,12 @@ Result<Matrix> broadcast_to_tensor(const ConstantValue& constant, const TensorVa
       if (contains_axis(groups[index], AxisKind::kBatch)) {
         return make_model_error("the constant differs between the scans of a batch; export with a batch size of 1");
       }
-      varies_by_position |= groups[index].size() > 1 || !contains_axis(groups[index], AxisKind::kChannel);
+      varies_by_position |= std::ranges::any_of(groups[index], &Axis::is_position);
     }
   }
   for (Axes& group : groups) {
     std::erase_if(group, [&](const Axis& axis) {
-      return axis.kind == AxisKind::kBatch || (axis.kind != AxisKind::kChannel && !varies_by_position);
+      return axis.kind == AxisKind::kBatch || (axis.is_position() && !varies_by_position);
     });
   }
   const TensorValue view = create_view(tensor.node, groups);

@@ -1,6 +1,7 @@
 // How ONNX sees a node of the float graph. Reshape and Transpose change only this view and move no element.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -35,6 +36,7 @@ struct AttentionWeights {
   // Null, or what is added to the logits, in their ONNX element order.
   std::shared_ptr<const std::vector<double>> bias;
   bool is_normalized = false;  // Whether the Softmax has been applied.
+  bool is_transposed = false;  // The last two ONNX dimensions are the keys and the queries. Only after the Softmax.
 };
 
 // A tensor that depends on the scan.
@@ -79,6 +81,16 @@ Result<std::vector<Axes>> group_axes(const TensorValue& tensor);
 // The same, but a Reshape may have split any axis, or the rows and columns.
 Result<std::vector<Axes>> group_parts(const TensorValue& tensor);
 Result<std::vector<Axes>> group_position_parts(const TensorValue& tensor);
+
+template <typename Element>
+std::vector<Element> permute_items(const std::vector<Element>& items, const Dimensions& permutation) {
+  std::vector<Element> result(items.size());
+  std::ranges::transform(permutation, result.begin(), [&](int64_t index) { return items[index]; });
+  return result;
+}
+
+// As by a Transpose. Requires a valid `permutation`.
+Result<TensorValue> permute_dimensions(const TensorValue& tensor, const Dimensions& permutation);
 
 bool contains_axis(const Axes& axes, AxisKind kind);
 // Whether `axes` are the channels of `shape` and nothing else. One channel is held by any dimension of size 1.
