@@ -62,6 +62,8 @@ struct DicomAttributes {
   std::string content_date;
   std::string content_time;
   std::string lossy_compression;  // Also "01" for a file in a transfer syntax that may be lossy.
+  std::string row_count;
+  std::string column_count;
   // Of Issuer of Patient ID Qualifiers Sequence.
   std::string patient_issuer_uid;
   std::string patient_issuer_uid_type;

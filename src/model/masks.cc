@@ -1,8 +1,33 @@
 #include "model/masks.h"
 
+#include <cmath>
+#include <numeric>
+
 #include "model/operations/common.h"
 
 namespace twinfer::model {
+namespace {
+
+struct AxisCoverage {
+  std::vector<double> weights;  // By cell: its fraction that is no padding.
+  double image_length = 0;      // In cells.
+};
+
+// Receptive fields may extend beyond an input without padding. Those cells count whole, and the area stays within 1.
+AxisCoverage compute_axis_coverage(uint32_t cell_count, const imaging::AxisRange& map,
+                                   const imaging::AxisRange& input) {
+  const double image_length = cell_count / (map.length * input.length);
+  const double image_begin = -(input.begin + map.begin * input.length) * image_length;
+  const double begin = input.begin < 0 ? image_begin : -INFINITY;
+  const double end = input.begin + input.length > 1 ? image_begin + image_length : INFINITY;
+  std::vector<double> weights(cell_count);
+  for (uint32_t index = 0; index < cell_count; ++index) {
+    weights[index] = std::max(0.0, std::min<double>(index + 1, end) - std::max<double>(index, begin));
+  }
+  return {weights, std::max(image_length, std::reduce(weights.begin(), weights.end()))};
+}
+
+}  // namespace
 
 Status validate_output_sizes(const OutputSizes& sizes) {
   TWINFER_RETURN_IF_ERROR(require_that(sizes.score_count <= kMaxOutputElementCount,
@@ -53,6 +78,19 @@ double compute_mask_area(const HeatMap& mask) {
     cell_count += static_cast<size_t>(probability >= kMaskThreshold);
   }
   return static_cast<double>(cell_count) / static_cast<double>(mask.values.size());
+}
+
+double compute_image_fraction(const HeatMap& mask, const imaging::ImageRegion& input_region) {
+  const AxisCoverage rows = compute_axis_coverage(mask.height, mask.region.rows, input_region.rows);
+  const AxisCoverage columns = compute_axis_coverage(mask.width, mask.region.columns, input_region.columns);
+  double cell_count = 0;
+  auto probability = mask.values.begin();
+  for (const double row_weight : rows.weights) {
+    for (const double column_weight : columns.weights) {
+      cell_count += row_weight * column_weight * static_cast<int>(*probability++ >= kMaskThreshold);
+    }
+  }
+  return cell_count / (rows.image_length * columns.image_length);
 }
 
 }  // namespace twinfer::model

@@ -37,4 +37,8 @@ size_t count_mask_elements(const Manifest& manifest);
 // The fraction of the cells that belong to the mask. The work does not depend on their values.
 double compute_mask_area(const HeatMap& mask);
 
+// The fraction of an image that the mask covers, without the cells on its padding. `input_region` is the part of the
+// image that the model's input covers. The work does not depend on the cells' values.
+double compute_image_fraction(const HeatMap& mask, const imaging::ImageRegion& input_region);
+
 }  // namespace twinfer::model

@@ -30,6 +30,20 @@ TEST(MasksTest, ResultHasProbabilitiesAreasAndIntegersWithOrWithoutScores) {
   }
 }
 
+TEST(MasksTest, ImageFractionOmitsPaddingAndIncludesCroppedParts) {
+  HeatMap mask = {.height = 1, .width = 4, .values = {1, 1, 0, 0}};
+  EXPECT_EQ(compute_image_fraction(mask, {}), compute_mask_area(mask));
+  EXPECT_DOUBLE_EQ(compute_image_fraction(mask, {{0.25, 0.5}, {0.25, 0.5}}), 0.125);
+  EXPECT_DOUBLE_EQ(compute_image_fraction(mask, {.columns = {-0.5, 2}}), 0.5);
+  mask.values = {1, 0, 0, 1};
+  EXPECT_DOUBLE_EQ(compute_image_fraction(mask, {.columns = {-0.5, 2}}), 0);
+  EXPECT_NEAR(compute_image_fraction(mask, {.columns = {-1.0 / 6, 4.0 / 3}}), 1.0 / 3, 1e-12);
+  mask.region.rows = {0.5, 0.5};
+  EXPECT_DOUBLE_EQ(compute_image_fraction(mask, {}), 0.25);
+  mask.region = {.columns = {-0.1, 1.2}};
+  EXPECT_DOUBLE_EQ(compute_image_fraction(mask, {}), 0.5);
+}
+
 TEST(MasksTest, MasksMayHaveMoreCellsThanHeatMaps) {
   Manifest manifest = testing::build_segmentation_model(1, 725, /*has_scores=*/true).manifest;
   EXPECT_TRUE(validate_manifest(manifest).is_ok());

@@ -192,7 +192,8 @@ std::vector<std::string> get_area_code(const std::string& label) {
 
 std::vector<std::string> get_comment_code() { return {"121106", "Comment", "DCM"}; }
 
-void write_score_observations(const ModelFindings& findings, const RequestRecord& record, ObservationWriter& writer) {
+void write_score_observations(const ModelFindings& findings, const RequestRecord& record,
+                              const imaging::DicomAttributes& image, ObservationWriter& writer) {
   const model::Manifest& manifest = record.version->manifest;
   const model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
   for (const size_t index : model::rank_labels(manifest, prediction)) {
@@ -203,7 +204,7 @@ void write_score_observations(const ModelFindings& findings, const RequestRecord
     writer.add_number(get_label_code(findings, manifest.labels[index]), prediction.scores[index], std::move(fields));
   }
   for (const model::HeatMap& mask : prediction.masks) {
-    writer.add_number(get_area_code(mask.label), model::compute_mask_area(mask));
+    writer.add_number(get_area_code(mask.label), model::compute_image_fraction(mask, find_input_region(record, image)));
   }
 }
 
@@ -234,7 +235,7 @@ std::string format_observation_segments(const ModelFindings& findings, const Req
   if (const std::string failure = describe_missing_scores(record); !failure.empty()) {
     writer.add_text(get_comment_code(), failure, "X");
   } else {
-    write_score_observations(findings, record, writer);
+    write_score_observations(findings, record, image, writer);
   }
   if (const std::string& intended_use = record.version->manifest.intended_use; !intended_use.empty()) {
     writer.add_text({"intended-use", "Intended Use", kPrivateCodingScheme}, intended_use);

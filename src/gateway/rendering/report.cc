@@ -86,7 +86,8 @@ std::string write_measurements(const RequestRecord& record, const ReportSubject&
   }
   for (size_t index = manifest.labels.size(); const model::HeatMap& mask : prediction.masks) {
     open_measurement_group(mask.label, index++, subject, writer);
-    writer.add_number({"mask-area", kPrivateCodingScheme, "Mask Area Fraction"}, model::compute_mask_area(mask));
+    writer.add_number({"mask-area", kPrivateCodingScheme, "Mask Area Fraction"},
+                      model::compute_image_fraction(mask, find_input_region(record, subject.source)));
     close_measurement_group(subject, writer);
   }
   writer.close_container();

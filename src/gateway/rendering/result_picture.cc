@@ -1,6 +1,7 @@
 #include "gateway/rendering/result_picture.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
 #include <list>
@@ -9,6 +10,7 @@
 #include "gateway/core/image_identifiers.h"
 #include "gateway/core/input_codec.h"
 #include "imaging/dicom/dataset.h"
+#include "imaging/dicom/orientation.h"
 #include "model/contract.h"
 #include "model/masks.h"
 #include "model/result_policy.h"
@@ -55,6 +57,7 @@ std::optional<imaging::Colour> add_layer(const model::HeatMap& map, std::vector<
 
 // Returns a row for each drawn mask. The masks take the first colours, so their layers depend only on the model.
 std::vector<TextRow> add_mask_layers(std::span<const model::HeatMap> masks, bool has_scores,
+                                     const imaging::ImageRegion& input_region,
                                      std::vector<imaging::HeatLayer>& layers) {
   constexpr float kInsideLevel = 0.8F;  // Outside it is as far below 0.5, so that the tint ends between two cells.
   std::vector<TextRow> rows;
@@ -67,13 +70,13 @@ std::vector<TextRow> add_mask_layers(std::span<const model::HeatMap> masks, bool
       const int is_inside = int{has_scores} & int{mask.values[index] >= model::kMaskThreshold};
       layers.back().levels[index] = 1 - kInsideLevel + (2 * kInsideLevel - 1) * static_cast<float>(is_inside);
     }
-    rows.push_back({mask.label, has_scores ? fmt::format("{:.1f}%", 100 * model::compute_mask_area(mask)) : "no mask",
-                    colour.value_or(kMutedColour)});
+    const double percentage = 100 * model::compute_image_fraction(mask, input_region);
+    rows.push_back(
+        {mask.label, has_scores ? fmt::format("{:.1f}%", percentage) : "no mask", colour.value_or(kMutedColour)});
   }
   if (!rows.empty()) {
     rows.push_back(
-        create_note("Each percentage is a mask's part of the area that the model has seen. A mask with a "
-                    "coloured label is tinted."));
+        create_note("Each percentage is a mask's part of the image. A mask with a coloured label is tinted."));
   }
   return rows;
 }
@@ -131,7 +134,7 @@ std::vector<std::vector<TextRow>> list_alternative_rows(const model::Manifest& m
 }
 
 // Adds the same number of rows and layers for every result of a model. An out-of-range result has no logits.
-void add_findings(const RequestRecord& record, OverlayContents& contents) {
+void add_findings(const RequestRecord& record, const imaging::ImageRegion& input_region, OverlayContents& contents) {
   const model::Manifest& manifest = record.version->manifest;
   const bool has_scores = !record.is_out_of_range;
   const std::vector<int64_t> zero_logits(model::get_output_element_count(manifest.program));
@@ -139,7 +142,7 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
       model::compute_prediction(manifest, has_scores ? record.logits_fixed_point : zero_logits);
   model::restrict_heat_maps(manifest, prediction.heat_maps);
   auto& [rows, layers] = contents;
-  const std::vector<TextRow> mask_rows = add_mask_layers(prediction.masks, has_scores, layers);
+  const std::vector<TextRow> mask_rows = add_mask_layers(prediction.masks, has_scores, input_region, layers);
   const size_t mask_layer_count = layers.size();
   const bool has_thresholds = model::has_thresholds(manifest);
   const size_t positive_count = std::ranges::count(prediction.findings, std::optional(true));
@@ -206,12 +209,31 @@ std::string describe_missing_scores(const RequestRecord& record) {
   return record.state == RequestState::kSucceeded ? "" : "The image was not scored: " + record.error.message;
 }
 
-OverlayContents describe_overlay(const RequestRecord& record) {
+imaging::ImageRegion find_input_region(const RequestRecord& record, const imaging::DicomAttributes& image) {
+  const imaging::Preprocessing& preprocessing = record.version->manifest.preprocessing;
+  uint32_t height = 0;
+  uint32_t width = 0;
+  if (!absl::SimpleAtoi(image.row_count, &height) || !absl::SimpleAtoi(image.column_count, &width) || height == 0 ||
+      width == 0) {
+    return imaging::find_input_region(preprocessing.height, preprocessing.width, preprocessing);
+  }
+  if (imaging::find_patient_reorientation(image).value_or(imaging::Reorientation()).is_transposed) {
+    std::swap(height, width);
+  }
+  return imaging::find_input_region(height, width, preprocessing);
+}
+
+imaging::ImageRegion find_input_region(const RequestRecord& record, const imaging::Preview& preview) {
+  return imaging::find_input_region(preview.source_height, preview.source_width,
+                                    record.version->manifest.preprocessing);
+}
+
+OverlayContents describe_overlay(const RequestRecord& record, const imaging::ImageRegion& input_region) {
   const model::Manifest& manifest = record.version->manifest;
   OverlayContents contents;
   std::vector<TextRow>& rows = contents.rows;
   if (record.state == RequestState::kSucceeded) {
-    add_findings(record, contents);
+    add_findings(record, input_region, contents);
   } else {
     rows = {create_heading("No result"), create_note(describe_missing_scores(record))};
   }
@@ -254,7 +276,7 @@ Result<std::shared_ptr<const imaging::TextPanel>> prepare_text_panel(const model
 Result<imaging::Image> render_result(const RequestRecord& record, const imaging::Preview& preview,
                                      const imaging::DicomAttributes& source) {
   TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
-  const OverlayContents contents = describe_overlay(record);
+  const OverlayContents contents = describe_overlay(record, find_input_region(record, preview));
   std::vector<TextRow> rows = describe_patient(source);
   rows.insert(rows.end(), contents.rows.begin(), contents.rows.end());
   TWINFER_ASSIGN_OR_RETURN(const auto panel, prepare_text_panel(*record.version));

@@ -16,8 +16,14 @@ struct OverlayContents {
 std::string describe_missing_scores(const RequestRecord& record);
 
 // The findings or the failure of an ended request, and its model. The layers are the maps of the positive findings, or
-// without thresholds that of the highest score, and then those that belong to no label.
-OverlayContents describe_overlay(const RequestRecord& record);
+// without thresholds that of the highest score, and then those that belong to no label. For `input_region`, see
+// model::compute_image_fraction().
+OverlayContents describe_overlay(const RequestRecord& record, const imaging::ImageRegion& input_region = {});
+
+// The part of the request's image that the model's input covers. A delivery context of release 0.3.0 or earlier lacks
+// the image's size, which then has the input's aspect ratio.
+imaging::ImageRegion find_input_region(const RequestRecord& record, const imaging::DicomAttributes& image);
+imaging::ImageRegion find_input_region(const RequestRecord& record, const imaging::Preview& preview);
 
 // Has a cell for each row of describe_overlay() that depends on a result. The drawing time shifts later scans, which
 // servers see. Keeps the panels of the last few versions. Thread-safe.

@@ -12,10 +12,10 @@ namespace {
 constexpr const char* kImageType = R"(DERIVED\SECONDARY\TWINFER_OVERLAY)";
 
 // The picture's text about the result, for a program or a search.
-std::string format_comments(const RequestRecord& record) {
+std::string format_comments(const RequestRecord& record, const imaging::Preview& preview) {
   constexpr size_t kMaxLongTextBytes = 10240;
   std::string comments;
-  for (const imaging::TextRow& row : describe_overlay(record).rows) {
+  for (const imaging::TextRow& row : describe_overlay(record, find_input_region(record, preview)).rows) {
     const std::string line = fmt::format("{}{}{}\r\n", row.text, row.value.empty() ? "" : ": ", row.value);
     comments += !row.text.empty() && comments.size() + line.size() <= kMaxLongTextBytes ? line : "";
   }
@@ -68,7 +68,7 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
   TWINFER_CHECK(dataset->findOrCreateSequenceItem(DCM_SourceImageSequence, reference).good());
   TWINFER_RETURN_IF_ERROR(put_strings(*reference, {{DCM_ReferencedSOPClassUID, source.sop_class_uid},
                                                    {DCM_ReferencedSOPInstanceUID, source.sop_instance_uid}}));
-  if (const std::string comments = format_comments(record);
+  if (const std::string comments = format_comments(record, preview);
       imaging::is_ascii(comments) || imaging::convert_to_utf8(*dataset)) {
     TWINFER_RETURN_IF_ERROR(put_strings(*dataset, {{DCM_ImageComments, comments}}));
   }

@@ -173,6 +173,8 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_ContentDate, &DicomAttributes::content_date, false, true},
       {DCM_ContentTime, &DicomAttributes::content_time, false, true},
       {DCM_LossyImageCompression, &DicomAttributes::lossy_compression, false, true},
+      {DCM_Rows, &DicomAttributes::row_count, false, true},
+      {DCM_Columns, &DicomAttributes::column_count, false, true},
       {DCM_UniversalEntityID, &DicomAttributes::patient_issuer_uid, false, true, false,
        DCM_IssuerOfPatientIDQualifiersSequence},
       {DCM_UniversalEntityIDType, &DicomAttributes::patient_issuer_uid_type, false, true, false,
