@@ -50,6 +50,7 @@ void ShareStore::plan_next_version() {
   };
   const auto next = std::ranges::min_element(catalog_.get_versions(), {}, get_rank);
   if (next == catalog_.get_versions().end() || next->second->is_planned) {
+    std::ranges::for_each(std::exchange(pending_uploads_, {}), [](Task& finish) { finish(); });
     schedule_scrub();
     return;
   }
@@ -365,6 +366,12 @@ void ShareStore::finish_upload(ModelVersionId version_id, std::optional<std::str
     }
     TWINFER_RETURN_IF_ERROR(check_upload_begun(version_id));
     TWINFER_RETURN_IF_ERROR(check_capacity(upload_byte_counts_[version_id]));
+    if (std::ranges::any_of(catalog_.get_versions(), [](const auto& entry) { return !entry.second->is_planned; })) {
+      pending_uploads_.emplace_back([=, this, on_done = std::move(on_done)]() mutable {
+        finish_upload(version_id, vendor_organisation, std::move(on_done));
+      });
+      return {};
+    }
     upload_byte_counts_.erase(version_id);
     const std::string name = get_partial_name(version_id);
     StoredModels models;

@@ -93,7 +93,8 @@ class ShareStore {
   std::map<ModelVersionId, size_t> share_byte_counts_;
   std::map<ModelVersionId, std::weak_ptr<const ServedModel>> loaded_models_;
   std::map<ModelVersionId, std::vector<Task>> pending_loads_;  // They wait for a plan.
-  std::map<ModelVersionId, size_t> upload_byte_counts_;        // Announced by begin_upload().
+  std::vector<Task> pending_uploads_;                    // They wait for all plans, whose sizes the memory check needs.
+  std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
   std::map<ModelVersionId, TimePoint> upload_activity_times_;
   std::set<ModelVersionId> deleted_version_ids_;  // Their files are still on the disk.
   TimePoint transfer_end_time_;
