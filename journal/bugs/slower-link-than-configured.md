@@ -7,8 +7,8 @@
 **Cause.** Only losses lowered the pacing rate, and such a queue loses almost nothing.
 
 **Fix.** The rate also falls, to 90% of the highest rate that the path has recently sustained for 150 ms, once the unacknowledged bytes would take two round trips and 10 ms at that rate,
-in seven samples in a row. It does not if that rate is near the pacing rate, so a longer round trip or a stall changes nothing. Each later trial of a higher rate fills the queue again, so the time
-between trials doubles, up to eightfold.
+in seven samples in a row. It does not if that rate is near the pacing rate, so a longer round trip or a stall changes nothing. Each later trial of a higher rate fills the queue again. The time
+between trials doubled in the runs below, which [was a bug](pacing-stays-low-after-congestion.md).
 
 ResNet-18 on that path of packets, with the same 20 arrivals in 70 s and one core per server on a loaded Zen 4. One run each, and two of the last attempt but one. Other work shared the cores.
 

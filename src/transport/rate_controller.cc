@@ -26,11 +26,8 @@ constexpr Duration kMinBurstDuration = 10ms;
 // A reduction goes to this fraction of the delivery rate, so that the queue drains. Losses at most halve the rate.
 constexpr double kDrainFraction = 0.9;
 constexpr double kMinRateFraction = 1.0 / 32;
-// At time t after a reduction, the rate has grown by the factor exp((t / recovery time)^2). Each trial of a higher rate
-// fills a long queue, so the recovery time doubles if one appears within a few recovery times.
-constexpr double kMinRecoveryTimeS = 10;
-constexpr double kMaxRecoveryTimeS = 80;
-constexpr double kRepetitionTimeFactor = 3;
+// At time t after a reduction, the rate has grown by the factor exp((t / recovery time)^2).
+constexpr double kRecoveryTimeS = 10;
 
 }  // namespace
 
@@ -38,7 +35,6 @@ RateController::RateController(double max_bytes_per_s, TimePoint now)
     : max_bytes_per_s_(max_bytes_per_s),
       bytes_per_s_(max_bytes_per_s),
       reduced_bytes_per_s_(max_bytes_per_s),
-      recovery_time_s_(kMinRecoveryTimeS),
       reduction_time_(now),
       sample_time_(now) {}
 
@@ -89,16 +85,13 @@ void RateController::add_sample(TimePoint now, const PathCounters& increase, siz
   // A path that delivers nothing is cut, whatever its rate.
   if (has_traffic && (has_long_queue || lossy_sample_times_.size() > kMaxLossySampleCount)) {
     const double delivery_rate = get_peak_rate(has_long_queue ? kSustainedSampleCount : 1);
-    const bool is_repeated = has_long_queue && reduced_bytes_per_s_ < max_bytes_per_s_ &&
-                             to_seconds(now - reduction_time_) < kRepetitionTimeFactor * recovery_time_s_;
-    recovery_time_s_ = is_repeated ? std::min(2 * recovery_time_s_, kMaxRecoveryTimeS) : kMinRecoveryTimeS;
     reduced_bytes_per_s_ = std::max({kDrainFraction * std::min(delivery_rate, bytes_per_s_),
                                      has_long_queue ? 0 : bytes_per_s_ / 2, kMinRateFraction * max_bytes_per_s_});
     reduction_time_ = now;
     lossy_sample_times_.clear();
     long_queue_sample_count_ = 0;
   }
-  const double growth_factor = std::exp(std::pow(to_seconds(now - reduction_time_) / recovery_time_s_, 2));
+  const double growth_factor = std::exp(std::pow(to_seconds(now - reduction_time_) / kRecoveryTimeS, 2));
   bytes_per_s_ = std::min(max_bytes_per_s_, reduced_bytes_per_s_ * std::min(growth_factor, 1 / kMinRateFraction));
 }
 

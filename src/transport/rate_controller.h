@@ -30,7 +30,6 @@ class RateController {
   double max_bytes_per_s_;
   double bytes_per_s_;
   double reduced_bytes_per_s_;
-  double recovery_time_s_;
   TimePoint reduction_time_;
   TimePoint sample_time_;
   std::deque<TimePoint> lossy_sample_times_;  // The recent ones since the last reduction.

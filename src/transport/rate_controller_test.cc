@@ -102,6 +102,16 @@ TEST(RateControllerTest, FollowsASlowerPathWhoseQueueNeverOverflows) {
   }
 }
 
+TEST(RateControllerTest, RecoversAfterASlowerPathWhoseQueueNeverOverflows) {
+  for (const double rate_fraction : {0.04, 0.3, 0.8}) {
+    PathModel path = run_lossless_path(rate_fraction);
+    path.rate_fraction = 1;
+    path.window_bytes = HUGE_VAL;
+    path.run_for(20s);
+    EXPECT_EQ(path.controller.get_bytes_per_s(), kConfiguredBytesPerS) << rate_fraction;
+  }
+}
+
 TEST(RateControllerTest, DISABLED_FollowsALosslessPathOfNinetyPercentOfTheRate) { expect_short_mean_delay(0.9); }
 
 TEST(RateControllerTest, DISABLED_BoundsThePeakDelayOfASlowerPath) {
