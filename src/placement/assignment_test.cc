@@ -145,9 +145,26 @@ TEST(PairDirectoryTest, APairFailsOnlyWhileTheOwnPairIsReady) {
   EXPECT_FALSE(directory.has_failed(1, start + 95s));
   EXPECT_TRUE(directory.has_failed(2, start + 95s));
   EXPECT_TRUE(directory.has_failed(1, start + 105s));
+  directory.merge_entry(3, {start + 104s, 5});
   directory.set_own_readiness(false, start + 105s);
+  EXPECT_FALSE(directory.has_failed(3, start + 299s));
   directory.set_own_readiness(true, start + 300s);
-  EXPECT_FALSE(directory.has_failed(1, start + 385s));
+  EXPECT_FALSE(directory.has_failed(3, start + 385s));
+  EXPECT_TRUE(directory.has_failed(3, start + 395s));
+}
+
+TEST(PairDirectoryTest, AnInterruptionOfTheOwnPairRevivesNoFailedPair) {
+  const TimePoint start{1000s};
+  PairDirectory directory;
+  directory.set_own_readiness(true, start);
+  directory.merge_entry(1, {start + 10s, 5});
+  directory.set_own_readiness(false, start + 105s);
+  directory.set_own_readiness(true, start + 107s);
+  directory.set_own_readiness(false, start + 109s);
+  directory.set_own_readiness(true, start + 111s);
+  EXPECT_TRUE(directory.has_failed(1, start + 112s));
+  directory.merge_entry(1, {start + 112s, 5});
+  EXPECT_FALSE(directory.has_failed(1, start + 113s));
 }
 
 }  // namespace

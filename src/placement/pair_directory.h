@@ -32,19 +32,26 @@ class PairDirectory {
   const std::map<PairId, Entry>& get_entries() const { return entries_; }
 
   // A cut between the regions stops all pairs. So the timeout counts only while the leader's own pair is ready, and no
-  // leader returns from a cut believing that it is alone.
+  // leader returns from a cut believing that it is alone. A pair that had failed before stays so until it is heard of.
   void set_own_readiness(bool is_ready, TimePoint now) {
+    observation_time_ = get_observation_time(now);
     own_ready_time_ = is_ready ? own_ready_time_.value_or(now) : std::optional<TimePoint>();
   }
   bool has_failed(PairId pair_id, TimePoint now) const {
     const auto entry = entries_.find(pair_id);
-    return now - own_ready_time_.value_or(now) > kFailureTimeout &&
-           (entry == entries_.end() || now - entry->second.ready_time > kFailureTimeout);
+    const std::optional<TimePoint> time = get_observation_time(now);
+    return time && (entry == entries_.end() || *time - entry->second.ready_time > kFailureTimeout);
   }
 
  private:
+  // The last time at which the own pair had been ready for the whole timeout.
+  std::optional<TimePoint> get_observation_time(TimePoint now) const {
+    return now - own_ready_time_.value_or(now) > kFailureTimeout ? now : observation_time_;
+  }
+
   std::map<PairId, Entry> entries_;
-  std::optional<TimePoint> own_ready_time_;  // Since when it has been ready.
+  std::optional<TimePoint> own_ready_time_;    // Since when it has been ready.
+  std::optional<TimePoint> observation_time_;  // At the last set_own_readiness().
 };
 
 }  // namespace twinfer::placement
