@@ -84,3 +84,13 @@ def test_the_image_has_every_library_and_runs_as_no_root(twinfer_binary, tmp_pat
 def test_the_helm_chart_has_the_programs_version(twinfer_binary):
     version = run_program(twinfer_binary, "--version").stdout.strip()
     assert f"\nappVersion: {version}\n" in (REPOSITORY / "deploy/helm/twinfer/Chart.yaml").read_text()
+
+
+def test_the_helm_chart_admits_only_its_namespace_to_the_metrics_port():
+    chart = REPOSITORY / "deploy/helm/twinfer"
+    documents = (chart / "templates/servers.yaml").read_text().split("\n---\n")
+    (policy,) = (document for document in documents if "\nkind: NetworkPolicy\n" in document)
+    # A rule without `from`, or with an empty one, admits everyone.
+    assert re.findall(r"port: (\w+)}]\n( +from:)?", policy) == [("tls", ""), ("metrics", "      from:")]
+    assert "{{- with .Values.metricsClients }}\n    - ports: [{port: metrics}]" in policy
+    assert "\nmetricsClients:\n  - podSelector: {}\n#" in (chart / "values.yaml").read_text()

@@ -11,6 +11,11 @@ servers: []
 # The ConfigMap with the key cluster.toml.
 clusterConfigMap: twinfer-cluster
 
+# Who may read the metrics port, as the peers of a NetworkPolicy. The default is the pods of the servers' namespace.
+metricsClients:
+  - podSelector: {}
+# - namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: monitoring}}
+
 # Of each server. Its worker count and its memory_limit_mib follow these limits.
 cpu: 4
 memory: 16Gi

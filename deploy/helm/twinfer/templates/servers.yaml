@@ -95,6 +95,28 @@ spec:
           requests: {storage: {{ $.Values.storage }}}
 {{- end }}
 ---
+# The metrics port has no authentication. A pod's own node, and so its readiness probe, is always admitted.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: {{ .Release.Name }}
+spec:
+  podSelector:
+    matchExpressions:
+      - key: app.kubernetes.io/instance
+        operator: In
+        values:
+          {{- range .Values.servers }}
+          - {{ quote .name }}
+          {{- end }}
+  policyTypes: [Ingress]
+  ingress:
+    - ports: [{port: tls}]
+    {{- with .Values.metricsClients }}
+    - ports: [{port: metrics}]
+      from: {{- toYaml . | nindent 8 }}
+    {{- end }}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
