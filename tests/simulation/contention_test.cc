@@ -1,4 +1,6 @@
 // Several models compete for a pair's memory and supply, and its two servers have unequal settings or dealers.
+#include "server/model_admission.h"
+#include "server/testing/pair_harness.h"
 #include "simulation/simulation_fixture.h"
 
 namespace twinfer::simulation {
@@ -609,6 +611,53 @@ TEST_F(SimulationTest, RecoveredPairGetsAScanWithinThirtySeconds) {
   EXPECT_TRUE(std::ranges::any_of(get_history(), [&](const RequestRecord& record) {
     return record.submission_time >= recovery_time && record.pair_id == 0U;
   }));
+}
+
+TEST_F(SimulationTest, StalledWorkersMakeBothServersUnreadyUntilTheyContinue) {
+  for (const size_t server_index : {0, 1}) {
+    start_simulation();
+    simulation_->run_for(5s);
+    simulation_->start_fault({.kind = FaultKind::kWorkerStall, .duration = 8s, .server_index = server_index});
+    simulation_->run_for(scenario_.server.session_timeout - 1s);
+    EXPECT_TRUE(get_load(0).is_ready() && get_load(1).is_ready());
+    simulation_->run_for(1500ms);
+    for (const size_t index : {0, 1}) {
+      EXPECT_THAT(get_load(index).unready_reason(), ::testing::HasSubstr("no worker has taken a task"));
+    }
+    simulation_->run_for(3s);
+    EXPECT_TRUE(get_load(0).is_ready() && get_load(1).is_ready());
+    EXPECT_EQ(get_node(0).ledger->get_watermarks()->size(), 1);
+    finish_simulation();
+  }
+}
+
+// Without dealers, triples are only ordered while no version's requests wait for a bundle.
+TEST_F(SimulationTest, RequestsOfAVersionAboveTheMemoryLimitStopNoOtherVersionsTriples) {
+  scenario_.dealer_count = 0;
+  scenario_.hospital_count = 2;
+  scenario_.server.pool_bundle_count = 2;
+  scenario_.server.pool_triple_count = 4;
+  start_simulation();
+  ASSERT_TRUE(simulation_->publish_model("large", ModelKind::kLargeResidual, true));
+  const auto large_model = get_node(0).process->server->get_catalog().find_active_version("large");
+  const auto tiny_model = get_node(0).process->server->get_catalog().find_active_version("tiny");
+  const config::ServerConfig& config = get_node(0).config;
+  const size_t session_bytes = server::get_source_memory_bytes(config, server::get_pipeline_options(config),
+                                                               server::testing::get_test_generation_parameters()) +
+                               large_model->byte_count + tiny_model->byte_count + large_model->get_first_scan_bytes();
+  for (const size_t index : {0, 1}) {
+    get_node(index).config.node.memory_limit_bytes = server::get_needed_memory_limit(session_bytes - 4096, 0);
+    simulation_->get_cluster().kill_server(index, DiskLoss::kNone);
+    simulation_->get_cluster().start_server(index);
+  }
+  for (size_t index = 0; index < 30; ++index) {
+    simulation_->get_hospital(1).submit_model_scan("large", 600s, admission::Priority::kLive);
+    simulation_->run_for(1s);
+  }
+  ASSERT_THAT(simulation_->get_hospital(1).get_history()[0].error_message,
+              ::testing::HasSubstr("the memory limit leaves"));
+  const wire::LoadReport report = get_load(0);
+  EXPECT_TRUE(std::ranges::any_of(report.versions(), [](const auto& load) { return load.triple_count() > 0; }));
 }
 
 TEST_F(SimulationTest, UnequalSessionTimeoutsEndNoSession) {

@@ -19,6 +19,10 @@ class PingRelay {
   // Leader only, once the pair is ready. Later calls do nothing, and so does one with a partner that knows no pings.
   void start_pings();
   Status handle_ping();
+  // For how long this server's workers have left the ping's task waiting.
+  Duration get_worker_delay() const {
+    return server_.loop.get_time() - submission_time_.value_or(server_.loop.get_time());
+  }
 
  private:
   void send_ping();
@@ -28,6 +32,7 @@ class PingRelay {
   Callback<void()> on_send_;
   bool holds_ping_ = server_.is_leader();
   std::optional<TimePoint> send_time_;
+  std::optional<TimePoint> submission_time_;  // Of the task, until the ping is sent on.
   Lifetime lifetime_;
 };
 

@@ -198,6 +198,10 @@ Status Session::check_own_health() const {
     return make_error(ErrorCode::kUnavailable, "the partner is silent");
   }
   TWINFER_RETURN_IF_ERROR(server_.ledger_writer.check_health());
+  if (ping_relay_.get_worker_delay() > server_.config.session_timeout) {
+    return make_error(ErrorCode::kUnavailable, "no worker has taken a task for {} s",
+                      to_seconds(server_.config.session_timeout));
+  }
   if (!catch_up_.is_complete() || !lifecycle_catch_up_.is_complete() || !partner_heartbeat_) {
     return make_error(ErrorCode::kUnavailable, "the session is starting");
   }
