@@ -202,6 +202,32 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
     assert "it had 0 that can show" in report
 
 
+@pytest.mark.parametrize(
+    ("form", "expected_message"),
+    [
+        ("first_layer", "the first layer's weights from the heat map"),
+        ("first_activation", "the first layer's weights from the heat map"),
+        ("features", "the weights between the 8 channels of the heat map"),
+        ("attention", CALIBRATION_ADVICE),
+        ("class_activation", CALIBRATION_ADVICE),
+    ],
+)
+def test_heat_map_that_reveals_weights_is_refused(form, expected_message, publish_remotely, compile_model, tmp_path):
+    builder = GraphBuilder()
+    maps = {"first_layer": builder.add_convolution("image", 2, 1, SIZE // 4, SIZE // 4)}
+    maps["first_activation"] = builder.add_node("Relu", maps["first_layer"])
+    maps["features"] = builder.add_node("Relu", builder.add_convolution(maps["first_activation"], 8, 2, 3, 3))
+    if form == "attention":
+        maps["attention"] = builder.add_convolution(maps["features"], 1, 8, 1, 1)
+    outputs = [builder.add_classifier(maps["features"]), *([maps[form]] if form in maps else [])]
+    assert (
+        expected_message in compile_model(builder.save_model(tmp_path / "model.onnx", *outputs), "--heat-maps").stdout
+    )
+    result = publish_remotely(tmp_path / "model.twm")
+    assert result.returncode == 1
+    assert expected_message in result.stderr
+
+
 def test_a_stored_model_of_an_earlier_release_is_published_again(cluster, publish_remotely, tmp_path):
     model = shutil.copy(REPOSITORY / "tests/data/release_0_1_0/chest.twm", tmp_path)
     message = publish_remotely(model).stderr

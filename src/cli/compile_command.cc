@@ -104,7 +104,7 @@ Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
   if (compilation.model.manifest.program.word_bits == 64) {
     print_need_for_dealers(compilation.model);
   }
-  if (const Status status = model::check_validation_record(compilation.model.validation); !status.is_ok()) {
+  if (const Status status = model::check_publishable_model(compilation.model); !status.is_ok()) {
     fmt::print("Not ready for hospitals: {}\n", status.get_error().message);
   }
   return {};

@@ -139,7 +139,7 @@ bool has_constant_party(const Sharing& sharing, const PublicationTarget& target)
 
 Status check_new_sharing(const std::filesystem::path& model_path, const CompiledModel& model,
                          const std::vector<Sharing>& sharings, const PublicationTarget& target) {
-  const Status status = check_validation_record(model.validation);
+  const Status status = check_publishable_model(model);
   if (status.is_ok() || !target.requires_validation || std::ranges::any_of(sharings, [&](const Sharing& sharing) {
         return target.served_version_ids.contains(sharing.version_id);
       })) {

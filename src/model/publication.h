@@ -26,7 +26,7 @@ struct PublicationTarget {
   // The versions of which both parties already hold a share. Only such a version is published again to
   // other keys than the recorded ones. A record of format 1 has none.
   std::set<ModelVersionId> stored_version_ids;
-  // Whether a new model must pass check_validation_record(). A model is not new if a recorded sharing is used again,
+  // Whether a new model must pass check_publishable_model(). A model is not new if a recorded sharing is used again,
   // or if one is in `served_version_ids`: those that any server holds, and that are not retired.
   bool requires_validation = false;
   std::set<ModelVersionId> served_version_ids;

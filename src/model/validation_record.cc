@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "model/weight_exposure.h"
+
 namespace twinfer::model {
 
-Status check_validation_record(const ValidationRecord& record) {
+Status check_publishable_model(const CompiledModel& model) {
+  TWINFER_RETURN_IF_ERROR(check_weight_exposure(model.manifest));
+  const ValidationRecord& record = model.validation;
   std::vector<std::string> flags;
   if (record.calibration_image_count < kMinCalibrationImageCount) {
     flags.push_back(

@@ -10,7 +10,7 @@ inline constexpr uint32_t kMinCalibrationImageCount = 100;
 // Of distinct rows that can show a wrong preprocessing. A wrong resize filter exceeds the tolerance only on some.
 inline constexpr uint32_t kMinExpectedScoreImageCount = 20;
 
-// The error names the flags of `model compile` that supply the missing evidence.
-Status check_validation_record(const ValidationRecord& record);
+// The error names a heat map that reveals weights, or the flags of `model compile` that supply the missing evidence.
+Status check_publishable_model(const CompiledModel& model);
 
 }  // namespace twinfer::model

@@ -1,0 +1,16 @@
+# A heat map could reveal a layer's weights
+
+**Found by.** A reviewer of the manual's limits (a model).
+
+**Symptom.** A graph could output its first convolution, or the features before its classifier, as a heat map. A hospital then has that layer's input and output, and solves a linear system for its weights.
+
+**Cause.** Only the manual advised against it.
+
+**Fix.** `check_weight_exposure()` counts the layers of weights in the public program, where consecutive linear nodes are one. Outside a local cluster, `publish` refuses a new model if one layer separates a heat map from the
+scan, or separates another output from a heat map with more channels than there are scores. The compiler prints that refusal. It needs no record, so it also applies to files of earlier releases.
+
+**Rejected.** A refusal in the compiler: trials have two or three layers, and no hospital gets their maps. A flag that overrides it: it would become the first answer to the refusal.
+
+**Limit.** Versions that are already published stay. Deeper maps, like scores, still help to train a copy.
+
+**Test.** `test_heat_map_that_reveals_weights_is_refused`. It replaces an expected failure that awaited the refusal from the compiler.
