@@ -17,6 +17,7 @@ from pydicom import Dataset
 from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelGet, StudyRootQueryRetrieveInformationModelMove
 from small_models import ACCEPT_EVERY_IMAGE, compile_linear_model
 from spot_model import FINDING_FLAGS, compile_spot_model
+from test_compiler_limits import KNOWN_ISSUE, check_promise
 from test_study import list_arguments, read_rows
 from test_study_from_pacs import is_in_range
 
@@ -31,9 +32,9 @@ COUNTED_UIDS = {
 class ScriptedPacs:
     """Silently truncates each answer to `limit` matches. Ends a C-MOVE at once, and leaves the C-STORE to the test."""
 
-    def __init__(self, scans, limit=None, returns_counts=False):
+    def __init__(self, scans, limit=None, returns_counts=False, image_limit=None):
         self.scans, self.limit, self.returns_counts = scans, limit, returns_counts
-        self.moved_uids = []
+        self.image_limit, self.moved_uids = image_limit, []
 
     def handle_find(self, event):
         query, matches = event.identifier, {}
@@ -42,7 +43,8 @@ class ScriptedPacs:
                 query.get(key) in (None, "", scan.get(key)) for key in [*LEVEL_UIDS.values(), "AccessionNumber"]
             ):
                 matches[scan.get(LEVEL_UIDS[query.QueryRetrieveLevel])] = scan
-        for scan in list(matches.values())[: self.limit]:
+        limit = (query.QueryRetrieveLevel == "IMAGE" and self.image_limit) or self.limit
+        for scan in list(matches.values())[:limit]:
             match = Dataset()
             match.update({element.tag: scan.get(element.tag, element) for element in query})
             for keyword, (parent, child) in COUNTED_UIDS.items():
@@ -52,8 +54,10 @@ class ScriptedPacs:
             yield 0xFF00, match
 
     def handle_get(self, event):
-        yield 1
-        yield 0xFF00, next(scan for scan in self.scans if scan.SOPInstanceUID == event.identifier.SOPInstanceUID)
+        keyword = LEVEL_UIDS[event.identifier.QueryRetrieveLevel]
+        scans = [scan for scan in self.scans if scan.get(keyword) == event.identifier.get(keyword)]
+        yield len(scans)
+        yield from ((0xFF00, scan) for scan in scans)
 
     def handle_move(self, event):
         self.moved_uids.append(event.identifier.SOPInstanceUID)
@@ -130,6 +134,37 @@ def test_truncated_listing_fails_and_its_images_get_rows(
     assert (result.returncode, len(result.rows)) == (1, 3) and expected in result.stderr
     result = run_pacs_study(ScriptedPacs(scans, None, returns_counts), "--accession-numbers", numbers)
     assert (result.returncode, len(result.rows)) == (0, 4), result.stderr
+
+
+@pytest.mark.parametrize(("limit_name", "other_date"), [("limit", DATE), ("image_limit", "20240502")])
+def test_truncated_images_fail_without_counts_or_a_known_limit(run_pacs_study, limit_name, other_date):
+    """The archive has too few studies to reach its limit, or another limit for images."""
+    uids = {"StudyInstanceUID": "2.25.1", "SeriesInstanceUID": "2.25.2"}
+    scans = [create_scan(index, StudyDate=DATE, **uids) for index in range(4)]
+    scans += [create_scan(StudyDate=other_date) for _ in range(0 if other_date == DATE else 5)]
+    result = run_pacs_study(ScriptedPacs(scans, **{limit_name: 3}), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (1, 3)
+    assert "sends 4 images of a series, but lists only 3" in result.stderr
+    result = run_pacs_study(ScriptedPacs(scans), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (0, 4), result.stderr
+
+
+def create_series_of_one_study(series_count):
+    return [create_scan(StudyDate=DATE, StudyTime="080000", StudyInstanceUID="2.25.1") for _ in range(series_count)]
+
+
+def test_limit_that_a_split_day_shows_applies_to_series(run_pacs_study):
+    scans = create_series_of_one_study(5) + [create_scan(StudyDate=DATE, StudyTime=f"1{hour}0000") for hour in range(4)]
+    result = run_pacs_study(ScriptedPacs(scans, 4), "--study-dates", DATE, "--assume-study-times")
+    assert (result.returncode, len(result.rows)) == (1, 8)
+    assert "further series may be missing" in result.stderr
+
+
+@KNOWN_ISSUE
+def test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit(run_pacs_study):
+    result = run_pacs_study(ScriptedPacs(create_series_of_one_study(4), 3), "--study-dates", DATE)
+    assert len(result.rows) == 3
+    check_promise(result.returncode == 1, "the fourth series has no row")
 
 
 def test_instance_may_follow_its_move_and_come_from_another_title(run_pacs_study):

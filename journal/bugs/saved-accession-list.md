@@ -10,3 +10,7 @@
 title names accession numbers is read. UTF-16, several columns without that title, a number in exponent notation and an empty list are refused with that cause.
 
 **Test.** `AccessionFileTest`.
+
+**Further forms.** A developer (a model) ran 96 generated variants of three lists through the command. None was misread, but a title, notes or `sep=,` above the header failed. The header is now sought in the first 100 rows,
+may be abbreviated or repeated, and may follow an unnamed index column. A short cell with a digit above it is still queried, since a sorted list has numbers there. A first number such as `ACCESSION1` was dropped
+as a header, and no longer is. 83 variants of a `--truth` and an `--expected-scores` file were all read rightly or refused with their cause.

@@ -16,3 +16,18 @@ The listed images still get their rows.
 **Cost.** One more query for each study. A PACS without counts can still truncate unseen if it has fewer studies than its limit, or a lower limit for images.
 
 **Tests.** `test_modalities_default_to_those_of_the_model_and_the_others_are_counted` and `test_truncated_listing_fails_and_its_images_get_rows`.
+
+## Without counts or a known limit
+
+A reviewer of the known issues (a model) noted that last case. Of four images of a series, three got rows, with exit code 0.
+
+- A listing of several images that is the largest so far, and has no count, is compared with a retrieval of its whole series, to which no limit for queries applies. The cost is a second transfer of such series.
+  An asynchronous C-MOVE gives no count, and its late instances are refused. A repeated instance is no longer an error.
+- A day whose parts have more studies than its answer now shows the limit, which the series' listings are then checked against.
+- A refused query for a study's count no longer fails its listing. That query had broken the script `refused_day_is_not_split`, whose PACS answers only queries with a Study Time.
+
+**Open.** A study with more series than the limit, in an archive with fewer studies than that. Its answers equal those of a smaller archive, and only the retrieval of whole studies, with their CT series, would differ.
+Failing whenever no larger answer is known would fail every small archive without counts.
+
+**Tests.** `test_truncated_images_fail_without_counts_or_a_known_limit`, `test_limit_that_a_split_day_shows_applies_to_series`, and the expected failure
+`test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit`.

@@ -27,6 +27,18 @@ TEST(AccessionFileTest, OtherListIsRefusedWithItsCause) {
   }
 }
 
+TEST(AccessionFileTest, FindsTheHeaderBelowTitlesAndLosesNoNumber) {
+  for (const char* text : {"sep=,\nAccession\n007\nA2", "Chest radiographs of the year 2024\n\nAcc #\n007\nAcc #\nA2",
+                           "007\nA2\nAccession", ",accession\n0,007\n1,A2",
+                           "Accessions for the study\nExported by;Jo\nName;ACC_NO\nDoe;007\nRoe;A2",
+                           "Name|Accession\nDoe|007\nName|Accession\nRoe|A2", "Doe,007\nName,Accession\nRoe,A2"}) {
+    const auto numbers = parse_accession_numbers(text);
+    ASSERT_TRUE(numbers.is_ok()) << text << numbers.get_error().message;
+    EXPECT_EQ(*numbers, (std::vector<std::string>{"007", "A2"})) << text;
+  }
+  EXPECT_THAT(*parse_accession_numbers("ACCESSION1\nACC2"), ::testing::ElementsAre("ACCESSION1", "ACC2"));
+}
+
 TEST(AccessionFileTest, ReadsTheNamedColumnOfATable) {
   for (const char* text : {"Name,Accession Number,Date\r\n\"Doe, Jo\",007,1\r\n,,\r\nRoe,A2,2\r\n",
                            "\tName\taccession_no\n0\tDoe, Jo\t'007\n1\tRoe\tA2"}) {

@@ -68,20 +68,13 @@ Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
     release_association();
     TWINFER_RETURN_IF_ERROR(open_association());
   }
-  DcmDataset identifier;
-  TWINFER_RETURN_IF_ERROR(gateway::write_identifier("IMAGE", gateway::kUtf8CharacterSet,
-                                                    {{DCM_StudyInstanceUID, image.uids.study_instance_uid},
-                                                     {DCM_SeriesInstanceUID, image.uids.series_instance_uid},
-                                                     {DCM_SOPInstanceUID, image.uids.sop_instance_uid}},
-                                                    identifier));
   std::unique_lock lock(mutex_);
   instances_.emplace();
   requested_uid_ = image.uids.sop_instance_uid;
   lock.unlock();
-  const Result<Uint16> status =
-      options_.move_address ? association_.value().move_instances(identifier, options_.ae_title, kPacsResponseTimeout)
-                            : association_.value().get_instances(identifier, kPacsResponseTimeout,
-                                                                 std::bind_front(&PacsRetriever::add_instance, this));
+  const Result<Uint16> status = send_retrieval("IMAGE", {{DCM_StudyInstanceUID, image.uids.study_instance_uid},
+                                                         {DCM_SeriesInstanceUID, image.uids.series_instance_uid},
+                                                         {DCM_SOPInstanceUID, image.uids.sop_instance_uid}});
   lock.lock();
   if (options_.move_address && status.is_ok() && *status == STATUS_Success) {
     instance_arrival_.wait_for(lock, options_.store_timeout, [this] { return !instances_.value().empty(); });
@@ -96,15 +89,46 @@ Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
                     *status == STATUS_MOVE_Refused_MoveDestinationUnknown ? ": it does not know --ae-title" : "");
 }
 
+Result<size_t> PacsRetriever::count_series_instances(const std::string& study_uid, const std::string& series_uid) {
+  std::unique_lock lock(mutex_);
+  instance_count_ = 0;
+  requested_uid_ = series_uid;
+  lock.unlock();
+  const Result<Uint16> status =
+      send_retrieval("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, series_uid}});
+  lock.lock();
+  const size_t count = std::exchange(instance_count_, std::nullopt).value();
+  TWINFER_RETURN_IF_ERROR(status);
+  return count;
+}
+
+Result<Uint16> PacsRetriever::send_retrieval(const char* level, const gateway::QueryKeys& keys) {
+  DcmDataset identifier;
+  TWINFER_RETURN_IF_ERROR(gateway::write_identifier(level, gateway::kUtf8CharacterSet, keys, identifier));
+  return options_.move_address
+             ? association_.value().move_instances(identifier, options_.ae_title, kPacsResponseTimeout)
+             : association_.value().get_instances(identifier, kPacsResponseTimeout,
+                                                  std::bind_front(&PacsRetriever::add_instance, this));
+}
+
 // Two instances are an error, so further ones need no memory.
 bool PacsRetriever::add_instance(Result<std::string> file) {
   const std::scoped_lock lock(mutex_);
+  if (instance_count_ && file.is_ok() && file->find(requested_uid_) != std::string::npos) {
+    ++*instance_count_;
+    return true;
+  }
   if (!instances_ || instances_->size() >= 2) {
     return false;
   }
   // A late instance of an earlier C-MOVE is not this one's. Only a decoder process parses it, and checks the UID again.
   if (options_.move_address && file.is_ok() && file->find(requested_uid_) == std::string::npos) {
     return false;
+  }
+  // A PACS that queues its transfers may repeat one, or still send the instances of count_series_instances().
+  if (options_.move_address && file.is_ok() && !instances_->empty() && instances_->front().is_ok() &&
+      *instances_->front() == *file) {
+    return true;
   }
   instances_->push_back(std::move(file));
   instance_arrival_.notify_one();

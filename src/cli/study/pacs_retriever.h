@@ -28,10 +28,13 @@ class PacsRetriever final : gateway::InstanceReceiver {
   // kFailedPrecondition if the PACS does not offer the service, since no repetition can help.
   Status open_association();
   void release_association();
-  // These two follow open_association().
+  // These three follow open_association().
   Result<gateway::QueryAnswer> send_query(const char* level, const gateway::QueryKeys& keys);
   // The image's file.
   Result<std::string> retrieve_image(const PacsImage& image);
+  // Retrieves a whole series, to which no limit for queries applies, and discards it. Counts the instances that arrive
+  // before the final response.
+  Result<size_t> count_series_instances(const std::string& study_uid, const std::string& series_uid);
 
  private:
   gateway::StoreOutcome submit_instance(std::string_view file_contents, const gateway::Claimant&,
@@ -39,6 +42,8 @@ class PacsRetriever final : gateway::InstanceReceiver {
   gateway::StoreOutcome refuse_unidentified_instance(const Error& error, const gateway::Caller&) override;
   const gateway::AccessLog& get_access_log() const override { return access_log_; }
   gateway::Receipt create_receipt() override { return {}; }
+  // Returns the final status.
+  Result<Uint16> send_retrieval(const char* level, const gateway::QueryKeys& keys);
   // Returns whether a retrieval awaits it.
   bool add_instance(Result<std::string> file);
 
@@ -51,6 +56,7 @@ class PacsRetriever final : gateway::InstanceReceiver {
   std::condition_variable instance_arrival_;
   std::string requested_uid_;                                  // Of the last retrieval.
   std::optional<std::vector<Result<std::string>>> instances_;  // During a retrieval.
+  std::optional<size_t> instance_count_;                       // During count_series_instances().
 
   gateway::AccessLog access_log_{{}};
   prometheus::Registry metrics_;

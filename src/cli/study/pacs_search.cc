@@ -80,7 +80,8 @@ struct DaySearch {
         QueryAnswer answer,
         send_query("STUDY", {{DCM_StudyDate, dates}, {DCM_StudyTime, times}, {DCM_StudyInstanceUID, ""}}));
     if (answer.matches.size() > limit.max_match_count) {
-      limit = {answer.matches.size()};
+      limit.max_match_count = answer.matches.size();
+      limit.is_exact = false;
     }
     return answer;
   }
@@ -162,6 +163,7 @@ struct DaySearch {
     const std::string middle_time = *std::next(inner_times.begin(), ptrdiff_t(inner_times.size() / 2));
     Status first_status = search_range(first_time, middle_time);
     TWINFER_RETURN_IF_ERROR(search_range(middle_time, last_time));
+    limit.is_exact |= is_whole_day && has_succeeded && is_truncated && answer.matches.size() == limit.max_match_count;
     return first_status;
   }
 
@@ -184,12 +186,18 @@ std::string get_study_date(DcmDataset& match) {
   return date.size() == 8 && absl::ParseTime("%E4Y%m%d", date, &time, nullptr) ? date : "";
 }
 
+// 0 if the PACS does not return one.
+size_t parse_declared_count(const std::string& text) {
+  size_t count = 0;
+  return absl::SimpleAtoi(text, &count) ? count : 0;
+}
+
 // For a listing of `subject` that no time can split. `declared_count` is empty if the PACS does not return one. The
 // search for the limit then starts at the study's date.
 Status check_listing(const QuerySender& send_query, const QueryMatches& matches, const char* subject,
                      const std::string& declared_count, const std::function<Result<std::string>()>& get_date,
                      AnswerLimit& limit) {
-  if (size_t count = 0; absl::SimpleAtoi(declared_count, &count) && count > 0) {
+  if (const size_t count = parse_declared_count(declared_count); count > 0) {
     return count <= matches.size()
                ? Status()
                : make_error(ErrorCode::kFailedPrecondition, "the PACS counts {} {}, but lists only {}; raise its limit",
@@ -258,9 +266,13 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
                : find_all_matches(send_query, level, keys);
   };
   // The counts precede their listings, so an instance that arrives in between is no truncation.
-  TWINFER_ASSIGN_OR_RETURN(const QueryMatches studies,
-                           find_with_count("STUDY", {{DCM_StudyInstanceUID, study_uid}, {DCM_StudyDate, ""}},
-                                           DCM_NumberOfStudyRelatedSeries));
+  Result<QueryMatches> study_answer = find_with_count("STUDY", {{DCM_StudyInstanceUID, study_uid}, {DCM_StudyDate, ""}},
+                                                      DCM_NumberOfStudyRelatedSeries);
+  // A refusal only leaves the listing without a count.
+  if (!study_answer.is_ok() && study_answer.get_error().code == ErrorCode::kFailedPrecondition) {
+    study_answer = QueryMatches();
+  }
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches studies, std::move(study_answer));
   TWINFER_ASSIGN_OR_RETURN(
       const QueryMatches series,
       find_with_count("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}},
@@ -282,10 +294,15 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
                                                                              {DCM_SeriesInstanceUID, series_uid},
                                                                              {DCM_SOPInstanceUID, ""},
                                                                              {DCM_SOPClassUID, ""}}));
+    const std::string declared_count = get_string(*match, DCM_NumberOfSeriesRelatedInstances);
     if (listing.completeness.is_ok()) {
-      listing.completeness = check_listing(send_query, instances, "images of a series",
-                                           get_string(*match, DCM_NumberOfSeriesRelatedInstances), get_date, limit);
+      listing.completeness =
+          check_listing(send_query, instances, "images of a series", declared_count, get_date, limit);
     }
+    if (parse_declared_count(declared_count) == 0 && instances.size() >= std::max<size_t>(limit.max_image_count, 2)) {
+      listing.unconfirmed_image_counts[series_uid] = instances.size();
+    }
+    limit.max_image_count = std::max(limit.max_image_count, instances.size());
     for (const std::unique_ptr<DcmDataset>& instance : instances) {
       listing.images.push_back(
           {{study_uid, series_uid, get_string(*instance, DCM_SOPInstanceUID)}, get_string(*instance, DCM_SOPClassUID)});

@@ -18,6 +18,7 @@ struct PacsImage {
 struct AnswerLimit {
   size_t max_match_count = 0;  // The limit is not below it.
   bool is_exact = false;
+  size_t max_image_count = 0;  // The limit for a series' images, which may be another one, is not below it.
 };
 
 // These add Study Instance UIDs to `study_uids`, also if they then fail because some may be missing.
@@ -33,6 +34,8 @@ struct StudyListing {
   std::vector<PacsImage> images;
   std::map<std::string, std::string> skipped_series;  // Their modalities, by Series Instance UID.
   Status completeness;                                // An error if the PACS has truncated a listing.
+  // By Series Instance UID: the sizes of the listings that neither a count nor a larger listing of images confirms.
+  std::map<std::string, size_t> unconfirmed_image_counts;
 };
 
 // Of the series whose Modality is in `modalities`, or is not returned. A listing is checked against the PACS's own

@@ -160,11 +160,7 @@ class PacsStudyRun {
     for (std::unique_lock lock(mutex_); list_next_images(); lock.lock()) {
       const PacsImage image = std::move(images_.front());
       images_.pop_front();
-      std::this_thread::sleep_until(next_retrieval_time_);
-      Result<std::string> contents = run_pacs_operation<std::string>([&] {
-        next_retrieval_time_ = std::chrono::steady_clock::now() + from_seconds(1 / options_.pacs.max_rate);
-        return retriever_.retrieve_image(image);
-      });
+      Result<std::string> contents = run_retrieval<std::string>(1, [&] { return retriever_.retrieve_image(image); });
       lock.unlock();
       scorer_.record_row(format_image_name(image.uids), create_row(image, std::move(contents)));
     }
@@ -229,7 +225,21 @@ class PacsStudyRun {
         scorer_.record_row(name, StudyRow());
       }
     }
-    return listing.completeness;
+    TWINFER_RETURN_IF_ERROR(listing.completeness);
+    for (const auto& [series_uid, listed_count] : listing.unconfirmed_image_counts) {
+      TWINFER_RETURN_IF_ERROR(confirm_image_count(study_uid, series_uid, listed_count));
+    }
+    return {};
+  }
+
+  Status confirm_image_count(const std::string& study_uid, const std::string& series_uid, size_t listed_count) {
+    const auto count_instances = [&] { return retriever_.count_series_instances(study_uid, series_uid); };
+    TWINFER_ASSIGN_OR_RETURN(const size_t count, run_retrieval<size_t>(listed_count, count_instances));
+    return count <= listed_count
+               ? Status()
+               : make_error(ErrorCode::kFailedPrecondition,
+                            "the PACS sends {} images of a series, but lists only {}; raise its limit", count,
+                            listed_count);
   }
 
   // Of the rows that this run selects, but has not listed.
@@ -310,6 +320,17 @@ class PacsStudyRun {
         return result;
       }
     }
+  }
+
+  // Keeps to --max-rate.
+  template <typename Value>
+  Result<Value> run_retrieval(size_t image_count, const std::function<Result<Value>()>& retrieve_images) {
+    std::this_thread::sleep_until(next_retrieval_time_);
+    return run_pacs_operation<Value>([&] {
+      next_retrieval_time_ =
+          std::chrono::steady_clock::now() + from_seconds(static_cast<double>(image_count) / options_.pacs.max_rate);
+      return retrieve_images();
+    });
   }
 
   const StudyOptions& options_;
