@@ -4,9 +4,9 @@ import json
 
 import numpy as np
 import pytest
-from compiler_fixtures import SIZE, GraphBuilder, compute_float_logits
+from compiler_fixtures import GraphBuilder, compute_float_logits
 from test_accuracy import write_images
-from test_output_kinds import MODEL_DIRECTORY, WHOLE_INPUT
+from test_output_kinds import MODEL_DIRECTORY, save_stored_graph
 
 pytest_plugins = ["compiler_fixtures"]
 
@@ -52,17 +52,18 @@ def test_scan_with_correlated_rounding_errors_is_accurate(compile_model, run_twi
 
 
 @KNOWN_ISSUE
-def test_stored_mask_in_the_wrong_position_is_withheld(run_twinfer, unseen_scans):
-    """The graph crops four rows, and release 0.3.0 has given its mask the whole input."""
-    result = json.loads(run_twinfer("reference", MODEL_DIRECTORY / "cropped.twm", unseen_scans[0], "--json").stdout)
-    check_promise(WHOLE_INPUT not in result.get("mask_regions", {}).values(), "the mask covers the cropped rows")
+def test_stored_model_with_a_lost_clip_is_withheld(run_twinfer, unseen_scans, tmp_path):
+    """Release 0.3.0 has compiled this graph to the program of the graph without its Clip."""
+    save_stored_graph("lost_clip", path := tmp_path / "model.onnx")
+    result = run_twinfer("reference", MODEL_DIRECTORY / "lost_clip.twm", unseen_scans[0], "--json", check=False)
+    if result.returncode == 0:
+        error = abs(json.loads(result.stdout)["logits"] - compute_float_logits(path, unseen_scans[:1])).max()
+        check_promise(error <= 1, f"the largest error is {error}")
 
 
 @KNOWN_ISSUE
-def test_heat_map_that_reveals_the_first_weights_is_refused(compile_model, tmp_path):
-    builder = GraphBuilder()
-    features = builder.add_convolution("image", 8, 1, SIZE // 4, SIZE // 4)
-    path = builder.save_model(
-        tmp_path / "model.onnx", builder.add_classifier(builder.add_node("Relu", features)), features
-    )
-    check_promise(compile_model(path, "--heat-maps", check=False).returncode == 1, "the map is linear in the weights")
+def test_stored_mask_with_small_logits_behind_a_tanh_is_kept(run_twinfer, unseen_scans):
+    """A Tanh is a Sigmoid between two affine maps, whose factors are secret weights."""
+    result = run_twinfer("reference", MODEL_DIRECTORY / "small_tanh_logits.twm", unseen_scans[0], check=False)
+    check_promise("must compile model test again" not in result.stdout + result.stderr, "the right mask is withheld")
+    assert result.returncode == 0

@@ -35,13 +35,21 @@ def save_stored_graph(name, path):
         builder.save_model(path, builder.add_classifier(builder.add_node("Mul", features, gate)), gate)
         return ["--heat-maps", "--output-activation", "sigmoid"]
     logits, features = add_coarse_logits(builder, image, 4 if name == "softmax_sum" else 1)
+    if name == "lost_clip":
+        values = builder.add_node("Add", builder.add_classifier(features), builder.add_constant(700.0))
+        builder.save_model(
+            path, builder.add_node("Min", builder.add_node("Softplus", values), builder.add_constant(600.0))
+        )
+        return ["--output-activation", "none", "--tolerance", "1"]
     if name == "softmax_sum":
         classes = builder.add_slice(builder.add_node("Softmax", logits, axis=1), 1, 4, 1)
         builder.save_model(path, builder.add_node("ReduceSum", classes, builder.add_integers([1])))
         return ["--output-activation", "sigmoid"]
     if name == "tanh_logits":
         logits = builder.add_node("Mul", builder.add_node("Tanh", logits), builder.add_constant(8))
-    is_activated_last = name in ("cropped", "tanh_logits")
+    elif name == "small_tanh_logits":
+        logits = builder.add_node("Tanh", logits)
+    is_activated_last = name in ("cropped", "tanh_logits", "small_tanh_logits")
     operator = "HardSigmoid" if name == "hard_sigmoid" else "Sigmoid"
     mask = add_resize(builder, logits if is_activated_last else builder.add_node(operator, logits))
     mask = builder.add_node("Sigmoid", mask) if is_activated_last else mask
@@ -205,6 +213,23 @@ def test_shifted_branches_do_not_move_a_mask(shifts, cropped_row_count, compile_
     assert compute_result()["mask_regions"]["lung"] == pytest.approx(expected)
 
 
+@pytest.mark.parametrize(("kernel_size", "first_index", "size"), [(3, 0, SIZE), (3, 1, SIZE), (4, 0, SIZE), (3, 4, 12)])
+def test_slice_of_a_transposed_convolutions_surplus_equals_its_pads(
+    kernel_size, first_index, size, compile_model, compute_result, tmp_path
+):
+    builder = GraphBuilder()
+    _, features = add_coarse_logits(builder)
+    weights = builder.add_weights(8, 8, kernel_size, kernel_size)
+    features = builder.add_node("Relu", builder.add_node("ConvTranspose", features, weights, strides=[2, 2]))
+    for axis in (2, 3):
+        features = builder.add_slice(features, first_index, first_index + size, axis)
+    logits = add_resize(builder, builder.add_convolution(features, 1, 8, 1, 1))
+    compile_model(builder.save_model(tmp_path / "model.onnx", logits), "--labels", "lung", activation="sigmoid")
+    region = compute_result()["mask_regions"]["lung"]
+    assert (region == WHOLE_INPUT) == (size == SIZE)
+    assert region["height"] == pytest.approx(size / SIZE)
+
+
 def test_heat_map_of_two_halves_is_refused_at_any_depth(get_refusal, tmp_path):
     builder = GraphBuilder()
     halves = [builder.add_slice("image", start, start + SIZE // 2, 3) for start in (0, SIZE // 2)]
@@ -319,7 +344,7 @@ def test_client_withholds_a_stored_miscompiled_mask(name, run_twinfer, start_clu
         np.testing.assert_allclose(list(result["scores"].values()), expected, rtol=0, atol=TOLERANCE)
 
 
-@pytest.mark.parametrize("name", ["second_sigmoid", "softmax_sum", "hard_sigmoid"])
+@pytest.mark.parametrize("name", ["second_sigmoid", "softmax_sum", "hard_sigmoid", "cropped"])
 def test_stored_model_with_only_a_miscompiled_mask_takes_no_scan(name, run_twinfer, unseen_scans):
     result = run_twinfer("reference", MODEL_DIRECTORY / f"{name}.twm", unseen_scans[0], check=False)
     assert result.returncode == 1

@@ -57,9 +57,10 @@ Status check_map_descriptions(const Graph& graph, const model::Manifest& manifes
 
 // With the outputs of `manifest`.
 Result<Graph> import_source_graph(const model::Manifest& manifest, const std::filesystem::path& onnx_path) {
-  if (manifest.input.encoding != model::InputEncoding::kPixelLevels || manifest.withholds_maps) {
-    return make_error(ErrorCode::kFailedPrecondition, "model {} is from an earlier release; compile it again",
-                      manifest.name);
+  const Error outdated_error = make_error(ErrorCode::kFailedPrecondition,
+                                          "model {} is from an earlier release; compile it again", manifest.name);
+  if (manifest.input.encoding != model::InputEncoding::kPixelLevels) {
+    return outdated_error;
   }
   const ring::Shape shape = model::get_onnx_shape(manifest);
   TWINFER_ASSIGN_OR_RETURN(Graph graph, import_onnx_file(onnx_path, std::pair(shape.height, shape.width)));
@@ -76,6 +77,9 @@ Result<Graph> import_source_graph(const model::Manifest& manifest, const std::fi
                        fmt::format("{} has other outputs than model {}; give the file that it was compiled from, or "
                                    "compile it again. With that model's options",
                                    onnx_path.string(), manifest.name));
+  }
+  if (manifest.withholds_maps) {
+    return outdated_error;
   }
   bool is_source = has_input_shape && graph.outputs.size() == manifest.outputs.size();
   for (size_t index = 0; is_source && index < graph.outputs.size(); ++index) {

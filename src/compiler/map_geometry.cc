@@ -146,6 +146,9 @@ class GeometryTracker {
   std::optional<NodeIndex> find_covered_node(NodeIndex index) const {
     const GraphNode& node = graph_.nodes[index];
     const NodeIndex input = node.inputs[0];
+    if (const std::optional<NodeIndex> source = find_upsampled_node(index)) {
+      return source;
+    }
     if (node.kind == NodeKind::kResampling) {
       return get_map(node).is_resize ? std::optional(input) : std::nullopt;
     }
@@ -163,6 +166,32 @@ class GeometryTracker {
       return padding.inputs[0];
     }
     return std::abs(size - get_size(input)) < stride ? std::optional(input) : std::nullopt;
+  }
+
+  // The input of an earlier ConvTranspose, if `index` crops exactly its surplus, as the attribute `pads` would.
+  std::optional<NodeIndex> find_upsampled_node(NodeIndex index) const {
+    const GraphNode& crop = graph_.nodes[index];
+    NodeIndex source = crop.inputs[0];
+    if (get_size(index) >= get_size(source) || get_window(crop).stride * get_map(crop).step != 1) {
+      return std::nullopt;
+    }
+    const auto keeps_positions = [&](NodeIndex other) {
+      const GraphNode& node = graph_.nodes[other];
+      return node.inputs.size() == 1 && get_size(other) == get_size(node.inputs[0]) && get_map(node).samples.empty();
+    };
+    while (keeps_positions(source)) {
+      source = graph_.nodes[source].inputs[0];
+    }
+    const GraphNode& convolution = graph_.nodes[source];
+    if (convolution.kind != NodeKind::kConvolution || convolution.sample_offset) {
+      return std::nullopt;
+    }
+    const GraphNode& spread = graph_.nodes[convolution.inputs[0]];
+    const AxisMap& map = get_map(spread);
+    return map.reads_zero() && map.step > 0 && map.step < 1 &&
+                   std::abs(get_size(index) - get_size(spread.inputs[0]) / map.step) < kMaxAlignmentError
+               ? std::optional(spread.inputs[0])
+               : std::nullopt;
   }
 
   const Graph& graph_;

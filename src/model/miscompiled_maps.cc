@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <vector>
 
 #include "model/program.h"
@@ -85,11 +86,61 @@ bool has_mask_structure(const wire::Manifest& message) {
          std::ranges::any_of(message.nodes(), is_upsampling);
 }
 
+// Along one axis.
+enum class CropState : uint8_t { kWhole, kCropped, kEnlarged };
+
+// Indexed by node: whether every path from the input has a Slice, before which no tensor has grown and after which no
+// window has padded it again. A Slice has compiled to a convolution of each channel with at most two taps.
+std::vector<CropState> trace_crops(const wire::Manifest& message, bool is_row) {
+  const auto get_size = [&](const wire::ProgramNode& node) {
+    return is_row ? node.shape().height() : node.shape().width();
+  };
+  std::vector<CropState> states;
+  for (const wire::ProgramNode& node : message.nodes()) {
+    std::set<CropState> input_states;
+    for (const uint32_t input : node.inputs()) {
+      input_states.insert(input < states.size() ? states[input] : CropState::kEnlarged);
+    }
+    CropState state = input_states.contains(CropState::kEnlarged)     ? CropState::kEnlarged
+                      : input_states == std::set{CropState::kCropped} ? CropState::kCropped
+                                                                      : CropState::kWhole;
+    if (node.inputs_size() == 1 && node.inputs(0) < states.size()) {
+      const wire::ProgramNode& input = message.nodes(static_cast<int>(node.inputs(0)));
+      const auto& window = node.convolution().window();
+      const bool is_slice = node.has_convolution() &&
+                            node.convolution().group_count() == node.shape().channel_count() &&
+                            node.convolution().group_count() == input.shape().channel_count() &&
+                            uint64_t{window.rows().size()} * window.columns().size() <= 2 &&
+                            window.rows().stride() == 1 && window.columns().stride() == 1;
+      if (get_size(node) > get_size(input) && (state == CropState::kWhole || !node.has_gather())) {
+        state = CropState::kEnlarged;
+      } else if (is_slice && state == CropState::kWhole && get_size(node) < get_size(input) && get_size(node) > 1) {
+        state = CropState::kCropped;
+      }
+    }
+    states.push_back(state);
+  }
+  return states;
+}
+
+// Those releases gave every mask of the input's size the whole input as its region.
+bool has_misplaced_mask(const wire::Manifest& message, bool is_row) {
+  const std::vector<CropState> states = trace_crops(message, is_row);
+  return std::ranges::any_of(message.outputs(), [&](const wire::Manifest::Output& output) {
+    return output.is_mask() && output.tensor() < states.size() && states[output.tensor()] == CropState::kCropped &&
+           output.map_region_size() == 4 && output.map_region(is_row ? 0 : 1) == 0 &&
+           output.map_region(is_row ? 2 : 3) == 1;
+  });
+}
+
 }  // namespace
 
 bool has_miscompiled_map(const wire::Manifest& message) {
   if (!message.compiler_release().empty()) {
     return false;
+  }
+  if (has_misplaced_mask(message, /*is_row=*/true) || has_misplaced_mask(message, /*is_row=*/false)) {
+    return true;
   }
   const std::vector<ActivationTrace> traces = trace_activations(message);
   const bool may_have_masks = has_mask_structure(message);

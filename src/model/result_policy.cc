@@ -99,7 +99,7 @@ Status check_model_is_usable(const Manifest& manifest) {
   if (manifest.withholds_maps && manifest.labels.empty()) {
     return make_error(ErrorCode::kUnavailable,
                       "the vendor must compile model {} again: an earlier release has given its mask a second "
-                      "activation",
+                      "activation or a wrong region",
                       manifest.name);
   }
   return check_ambiguous_windows(manifest);
