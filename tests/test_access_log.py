@@ -1,7 +1,9 @@
 """Named clients and the access log."""
 
+import contextlib
 import json
 
+import pytest
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
@@ -138,3 +140,37 @@ def test_changes_whose_commits_fail_have_entries(run_twinfer, start_cluster, tmp
         assert list_outcomes(gateway, "release_reports") == ["ok", "failed"]
         entries = [entry for entry in gateway.read_access_entries() if entry["outcome"] == "unconfirmed"]
         assert [(entry["action"], len(entry["request_ids"])) for entry in entries] == [("submit", 1)]
+
+
+def test_entry_is_synced_before_its_response(run_twinfer, start_cluster, tmp_path):
+    """An entry goes to the process's log only if its write or its sync fails."""
+    (log_directory := tmp_path / "logs/data").mkdir(parents=True)
+    with start_reporting_gateway(
+        run_twinfer, start_cluster, tmp_path, [f"access_log_file={log_directory}/log"]
+    ) as gateway:
+        restart_with_library(gateway, "disk_fault_shim")
+        (tmp_path / "logs/disk_fault").write_text("failing")
+        assert store_scan(gateway, create_scan()) == 200
+        assert list_outcomes(gateway, "submit") == ["accepted"]
+
+
+class UnloggedScanError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=UnloggedScanError, reason="a scan's entry follows its commit")
+def test_scan_whose_commit_outlasts_a_crash_has_an_entry(run_twinfer, start_cluster, tmp_path):
+    def crash_at_next_commit():
+        """That may be a periodic commit. Returns the stored requests."""
+        restart_with_library(gateway, "spool_fault_shim")
+        wait_until(lambda: gateway.send_request("/v2/models/chest/ready").status == 200, 60)
+        with inject_fault(gateway, "fatal_sync_number", 1), contextlib.suppress(OSError):
+            store_scan(gateway, create_scan())
+        wait_until(lambda: not gateway.cluster.is_running("gateway0"), 60)
+        gateway.cluster.restart_node("gateway0")
+        return gateway.send_request("/v1/status").json["recent_requests"]
+
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
+        assert len(wait_until(crash_at_next_commit, 300)) == 1
+        if not any(entry["request_ids"] for entry in gateway.read_access_entries() if entry["action"] == "submit"):
+            raise UnloggedScanError

@@ -20,11 +20,11 @@ constexpr size_t kMaxIdCountPerLine = 1000;
 constexpr Duration kMaxPollInterval = std::chrono::minutes(1);
 constexpr Duration kLineWriteTimeout = std::chrono::seconds(2);
 
-Status append_text(const std::filesystem::path& path, std::string_view text, bool is_synced) {
+Status append_text(const std::filesystem::path& path, std::string_view text) {
   const int descriptor = open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
   errno = descriptor < 0 ? errno : ENOSPC;  // A short write sets none.
   const bool is_written = descriptor >= 0 && write(descriptor, text.data(), text.size()) == std::ssize(text) &&
-                          (!is_synced || fdatasync(descriptor) == 0);
+                          (text.empty() || fdatasync(descriptor) == 0 || errno == EINVAL);  // A pipe has no sync.
   const int error_number = errno;
   if (descriptor >= 0) {
     close(descriptor);
@@ -44,10 +44,6 @@ bool ends_within_line(const std::filesystem::path& path) {
   return last_byte != '\n';
 }
 
-Status append_line(const std::filesystem::path& path, const std::string& line, bool is_synced) {
-  return append_text(path, (ends_within_line(path) ? "\n" : "") + line + '\n', is_synced);
-}
-
 // Bypasses the logger, so that `log_level` drops no entry.
 void write_to_process_log(const std::string& line) {
   const std::string text = "access " + line;
@@ -63,17 +59,24 @@ std::string format_time(WallTime time) {
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{milliseconds / 1000}), milliseconds % 1000);
 }
 
-Status AccessLog::create_file() const { return path_.empty() ? Status() : append_text(path_, "", /*is_synced=*/false); }
+Status AccessLog::create_file() const { return path_.empty() ? Status() : append_text(path_, ""); }
 
-Status AccessLog::write_line(const std::string& line, bool is_synced) const {
+Status AccessLog::write_line(const std::string& line) const {
   std::unique_lock lock(mutex_);
   if (!stalled_write_.valid() || stalled_write_.wait_for(Duration()) == std::future_status::ready) {
+    if (unwritten_text_.empty()) {
+      std::promise<Status> promise;
+      next_write_ = promise.get_future();
+      writer_.submit(0, [this, promise = std::move(promise)]() mutable {
+        std::unique_lock text_lock(mutex_);
+        const std::string text = std::exchange(unwritten_text_, {});
+        text_lock.unlock();
+        promise.set_value(append_text(path_, (ends_within_line(path_) ? "\n" : "") + text));
+      });
+    }
+    unwritten_text_ += line + '\n';
+    const std::shared_future<Status> write = next_write_;
     lock.unlock();
-    std::promise<Status> promise;
-    const std::shared_future<Status> write = promise.get_future();
-    writer_.submit(0, [path = path_, line, is_synced, promise = std::move(promise)]() mutable {
-      promise.set_value(append_line(path, line, is_synced));
-    });
     if (write.wait_for(kLineWriteTimeout) == std::future_status::ready) {
       return write.get();
     }
@@ -103,7 +106,7 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
       ids.push_back(event.request_ids[index].to_hex());
     }
     const std::string line = format_json(entry);
-    const Status status = path_.empty() ? Status() : write_line(line, event.is_synced);
+    const Status status = path_.empty() ? Status() : write_line(line);
     if (!status.is_ok()) {
       spdlog::error("{}", status.get_error().message);
     }

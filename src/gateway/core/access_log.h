@@ -24,7 +24,6 @@ struct AccessEvent {
   std::string_view action;
   std::vector<RequestId> request_ids;
   std::string_view outcome = "ok";
-  bool is_synced = false;  // The entry is on the disk when record_event() returns, if the log has its own file.
   std::vector<std::string> exclusion_ids;  // Keyed digests, of an erasure.
   size_t ended_count = 0;                  // Of a cancellation: the first ones of `request_ids` keep their outcomes.
 };
@@ -41,6 +40,7 @@ class AccessLog {
       : path_(std::move(path)), is_copied_(is_copied) {}
 
   Status create_file() const;
+  // The entry is on the disk when this returns, if the log has its own file.
   void record_event(const Caller& caller, const AccessEvent& event) const;
   // For a list of results that `caller` polls. Records a read of those that its previous poll did not return.
   void record_listing(const Caller& caller, std::vector<RequestId> request_ids);
@@ -51,13 +51,15 @@ class AccessLog {
     std::vector<RequestId> request_ids;
   };
 
-  // Fails after a timeout, and then at once until that write has ended.
-  Status write_line(const std::string& line, bool is_synced) const;
+  // Concurrent lines share a sync. Fails after a timeout, and then at once until that write has ended.
+  Status write_line(const std::string& line) const;
 
   const std::filesystem::path path_;
   const bool is_copied_;
   mutable std::mutex mutex_;
   std::map<Caller, Listing> listings_;
+  mutable std::string unwritten_text_;
+  mutable std::shared_future<Status> next_write_;  // Of that text.
   mutable std::shared_future<Status> stalled_write_;
   mutable WorkerPool writer_{1};
 };

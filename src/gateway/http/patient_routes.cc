@@ -43,7 +43,7 @@ HttpResponse make_matches_response(const RouteContext& context, const SearchResu
 }
 
 AccessEvent create_change_event(std::string_view action, const SearchResult& matches) {
-  AccessEvent event = {action, matches.list_request_ids(), "ok", /*is_synced=*/true};
+  AccessEvent event = {action, matches.list_request_ids()};
   for (const auto& [id, exclusion] : matches.exclusions) {
     event.exclusion_ids.push_back(id);
   }
