@@ -138,6 +138,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   read_spool_keys(table, gateway.spool);
   read_tombstone_key(table, path, gateway.spool);
   gateway.spool.running_limit_bytes = gateway.node.memory_limit_bytes / 2;
+  gateway.http.max_result_bytes = gateway.node.memory_limit_bytes / 4;
   gateway.spool.gateway_name = gateway.node.identity.name;
   if (table.has_key("default_model")) {
     gateway.default_model = table.read_name("default_model");

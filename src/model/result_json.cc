@@ -60,6 +60,8 @@ nlohmann::ordered_json describe_result(const Manifest& manifest, std::span<const
                  {"logits_fixed_point", prediction.logits_fixed_point},
                  {"logits", prediction.logits},
                  {"scores", std::move(scores)}};
+  constexpr size_t kMaxKeyCount = 16;
+  result.get_ref<Json::object_t&>().reserve(kMaxKeyCount);  // An object copies its values when it grows.
   if (!findings.empty()) {
     result["findings"] = std::move(findings);
   }

@@ -105,12 +105,15 @@ Result<HttpResponse> infer_tensor(const RouteContext& context, HttpRequest& requ
   }
   TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance,
                            context.service.submit_tensor(submission, std::exchange(inference.tensor, {})));
-  return respond_when_ended(context, request, acceptance.record, context.synchronous_timeout + kFailureReportTimeout,
-                            [inference, is_duplicate = acceptance.is_duplicate](const RequestRecord& record) {
-                              HttpResponse response = make_inference_response(inference, record);
-                              mark_replay(is_duplicate, response);
-                              return response;
-                            });
+  return respond_when_ended(
+      context, request, acceptance.record, context.synchronous_timeout + kFailureReportTimeout,
+      [inference, is_duplicate = acceptance.is_duplicate, memory = request.result_memory](const RequestRecord& record) {
+        const ResultMemory::Reservation reservation =
+            memory->wait_for_reservation(ResultMemory::estimate_bytes(record));
+        HttpResponse response = make_inference_response(inference, record);
+        mark_replay(is_duplicate, response);
+        return response;
+      });
 }
 
 }  // namespace

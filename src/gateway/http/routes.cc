@@ -134,7 +134,13 @@ Json describe_request(const RequestRecord& record) {
   if (record.state == RequestState::kFailed) {
     description["error"] = record.error.message;
   } else if (record.state == RequestState::kSucceeded) {
-    description.update(model::describe_result(manifest, record.logits_fixed_point, record.is_out_of_range));
+    // An object copies its values when it grows, so it gets room for the result and a notice.
+    Json result = model::describe_result(manifest, record.logits_fixed_point, record.is_out_of_range);
+    auto& fields = description.get_ref<Json::object_t&>();
+    fields.reserve(fields.size() + result.size() + 1);
+    for (auto& [key, value] : result.get_ref<Json::object_t&>()) {
+      fields.emplace_back(key, std::move(value));
+    }
   }
   if (record.is_range_unchecked) {
     description["is_out_of_range"] = nullptr;

@@ -116,6 +116,7 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
 
   void handle_request(std::shared_ptr<transport::HttpResponder> responder) override {
     request_.responder = std::move(responder);
+    request_.result_memory = &server_.result_memory_;
     request_.run_on_thread = [&server = server_](const Claimant& claimant, Task task) {
       server.run_on_thread(scope_claimant(claimant, "/GET"), std::move(task));
     };

@@ -9,6 +9,7 @@
 #include "gateway/core/request_body.h"
 #include "gateway/http/access_policy.h"
 #include "gateway/http/response.h"
+#include "gateway/http/result_memory.h"
 #include "transport/http_listener.h"
 
 namespace twinfer::gateway {
@@ -22,6 +23,7 @@ struct HttpOptions {
   size_t max_body_bytes = size_t{128} << 20;
   size_t max_buffered_bytes = size_t{1} << 30;  // Of all request bodies together.
   size_t max_connection_count = 1024;           // Three quarters of them may upload or wait.
+  size_t max_result_bytes = size_t{768} << 20;  // See ResultMemory.
   size_t thread_count = 64;                     // For handlers, which decode files and use the spool.
 };
 
@@ -31,7 +33,8 @@ struct HttpRequest : transport::HttpRequestHead {
   Caller caller;
   bool is_administrator = false;
   Receipt receipt;
-  RequestBody body;  // Decompressed. Of multipart/form-data, the one file.
+  RequestBody body;                       // Decompressed. Of multipart/form-data, the one file.
+  ResultMemory* result_memory = nullptr;  // The server's.
   std::optional<ResourceQuota::Reservation> reservation;
 
   // A handler that waits for an event sets these two, and sends the event's response through `responder`. The response
@@ -94,6 +97,7 @@ class HttpServer {
   const std::function<Receipt()> create_receipt_;
   std::vector<Route> routes_;
   ResourceQuota memory_quota_;
+  ResultMemory result_memory_{options_.max_result_bytes};
   ResourceQuota request_quota_;
   ResourceQuota thread_quota_;
   WorkerPool threads_;

@@ -8,16 +8,33 @@ namespace {
 
 constexpr double kMaxWaitSeconds = 60;
 
-// RFC 7240.
-bool prefers_minimal_result(const HttpRequest& request) { return request.get_header("Prefer") == "return=minimal"; }
+// Formats a request as its client prefers, also after the handler has returned.
+struct UploadFormatter {
+  explicit UploadFormatter(const HttpRequest& request)
+      : is_minimal(request.get_header("Prefer") == "return=minimal"), memory(request.result_memory) {}
 
-// A minimal result has no heat maps and no masks.
-Json describe_upload(RequestRecord record, bool is_minimal) {
-  if (is_minimal && record.logits_fixed_point.size() > record.version->manifest.labels.size()) {
-    record.logits_fixed_point.resize(record.version->manifest.labels.size());
+  size_t estimate_bytes(const RequestRecord& record) const {
+    return is_minimal ? 0 : ResultMemory::estimate_bytes(record);
   }
-  return describe_request(record);
-}
+
+  // Requires a reservation of estimate_bytes().
+  HttpResponse format_reserved_record(const RequestRecord& record, int status = 200) const {
+    if (!is_minimal || record.logits_fixed_point.size() <= record.version->manifest.labels.size()) {
+      return make_json_response(describe_request(record), status);
+    }
+    RequestRecord minimal_record = record;
+    minimal_record.logits_fixed_point.resize(record.version->manifest.labels.size());
+    return make_json_response(describe_request(minimal_record), status);
+  }
+
+  HttpResponse format_record(const RequestRecord& record, int status = 200) const {
+    const ResultMemory::Reservation reservation = memory->wait_for_reservation(estimate_bytes(record));
+    return format_reserved_record(record, status);
+  }
+
+  bool is_minimal;  // RFC 7240. Such a result has no heat maps and no masks.
+  ResultMemory* memory;
+};
 
 Result<Acceptance> accept_upload(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(Submission submission, parse_submission(request, Interface::kUpload, "version"));
@@ -38,8 +55,8 @@ std::string get_location(const HttpRequest& request, const Acceptance& acceptanc
 }
 
 HttpResponse make_acceptance_response(const RequestRecord& record, int status, const std::string& location,
-                                      bool is_duplicate, bool is_minimal) {
-  HttpResponse response = make_json_response(describe_upload(record, is_minimal), status);
+                                      bool is_duplicate, const UploadFormatter& formatter) {
+  HttpResponse response = formatter.format_record(record, status);
   response.headers["Location"] = location;
   mark_replay(is_duplicate, response);
   return response;
@@ -49,7 +66,7 @@ Result<HttpResponse> submit_upload(const RouteContext& context, HttpRequest& req
   TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance, accept_upload(context, request));
   context.service.record_read(request.caller, acceptance.record);
   return make_acceptance_response(acceptance.record, 202, get_location(request, acceptance), acceptance.is_duplicate,
-                                  prefers_minimal_result(request));
+                                  UploadFormatter(request));
 }
 
 Result<HttpResponse> infer_upload(const RouteContext& context, HttpRequest& request) {
@@ -57,10 +74,10 @@ Result<HttpResponse> infer_upload(const RouteContext& context, HttpRequest& requ
   return respond_when_ended(
       context, request, acceptance.record, context.synchronous_timeout,
       [location = get_location(request, acceptance), is_duplicate = acceptance.is_duplicate,
-       is_minimal = prefers_minimal_result(request)](const RequestRecord& record) {
+       formatter = UploadFormatter(request)](const RequestRecord& record) {
         const RequestState state = record.state;
         const int status = state == RequestState::kSucceeded ? 200 : state == RequestState::kPending ? 202 : 502;
-        return make_acceptance_response(record, status, location, is_duplicate, is_minimal);
+        return make_acceptance_response(record, status, location, is_duplicate, formatter);
       });
 }
 
@@ -72,7 +89,15 @@ Result<HttpResponse> poll_request(const RouteContext& context, HttpRequest& requ
     return make_error(ErrorCode::kInvalidArgument, "wait_s is '{}', expected a number from 0 to {}", wait_text,
                       kMaxWaitSeconds);
   }
-  const Result<RequestRecord> stored = context.service.read_request(id);
+  const UploadFormatter formatter(request);
+  Result<RequestRecord> stored = context.service.read_request(id);
+  const size_t result_bytes = stored.is_ok() ? formatter.estimate_bytes(*stored) : 0;
+  ResultMemory::Reservation reservation = request.result_memory->try_reserve(result_bytes);
+  if (reservation == nullptr) {  // A waiting thread keeps no logits.
+    stored->logits_fixed_point = Logits();
+    reservation = request.result_memory->wait_for_reservation(result_bytes);
+    stored = context.service.read_request(id);
+  }
   if (!stored.is_ok()) {
     return explain_read_error(context, id, stored.get_error());
   }
@@ -83,8 +108,9 @@ Result<HttpResponse> poll_request(const RouteContext& context, HttpRequest& requ
     TWINFER_RETURN_IF_ERROR(request.transfer_reservation(record.priority, record.version->manifest.name));
   }
   return respond_when_ended(context, request, record, from_seconds(wait_s),
-                            [is_minimal = prefers_minimal_result(request)](const RequestRecord& current) {
-                              return make_json_response(describe_upload(current, is_minimal));
+                            [formatter, is_reserved = result_bytes > 0](const RequestRecord& current) {
+                              return is_reserved ? formatter.format_reserved_record(current)
+                                                 : formatter.format_record(current);
                             });
 }
 

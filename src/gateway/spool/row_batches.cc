@@ -37,4 +37,20 @@ std::span<const std::string> select_first_batch(Transaction& transaction, std::s
   return ids.empty() ? ids : split_into_batches(transaction, ids)[0];
 }
 
+// Two requests are not worth the round trip for their sizes.
+RowRange::RowRange(Transaction& transaction, std::vector<std::string> ids)
+    : transaction_(transaction),
+      ids_(std::move(ids)),
+      batches_(ids_.size() <= 2 ? std::vector{std::span<const std::string>(ids_)}
+                                : split_into_batches(transaction, ids_)) {}
+
+bool RowRange::load_next_row() {
+  while (row_index_ == rows_.size() && batch_index_ < batches_.size()) {
+    rows_.clear();
+    rows_ = load_rows(transaction_, batches_[batch_index_++]);
+    row_index_ = 0;
+  }
+  return row_index_ < rows_.size();
+}
+
 }  // namespace twinfer::gateway

@@ -5,6 +5,7 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/row_batches.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -73,7 +74,7 @@ void append_selected_erasures(Transaction& transaction, const wire::Tombstone& s
   std::set<std::string> erased_ids;
   // As in a search, the later rounds have the requests that a match supersedes.
   for (bool is_first_round = true; !ids.empty(); is_first_round = false) {
-    for (const RequestRow& row : load_rows(transaction, std::exchange(ids, {}))) {
+    for (const RequestRow& row : RowRange(transaction, std::exchange(ids, {}))) {
       if (row.stored && precedes_search(row) && (!is_first_round || is_selected(row.get_image())) &&
           erased_ids.insert(row.id).second) {
         erasures.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, row.id));
@@ -140,7 +141,8 @@ size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombston
     }
   }
   size_t change_count = 0;
-  for (RequestRow& row : lock_rows(transaction, request_ids)) {
+  TWINFER_CHECK(transaction.is_exclusive());
+  for (RequestRow& row : RowRange(transaction, std::vector(request_ids.begin(), request_ids.end()))) {
     for (auto [position, end] = request_tombstones.equal_range(row.id); position != end; ++position) {
       const wire::Tombstone& tombstone = *position->second;
       change_count += size_t(tombstone.kind() == wire::Tombstone::DROPPED_DELIVERY

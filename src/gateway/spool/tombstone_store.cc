@@ -6,7 +6,7 @@
 #include "gateway/core/image_identifiers.h"
 #include "gateway/spool/document_store.h"
 #include "gateway/spool/recent_changes.h"
-#include "gateway/spool/request_rows.h"
+#include "gateway/spool/row_batches.h"
 #include "gateway/spool/tombstone_effects.h"
 #include "imaging/eligibility.h"
 
@@ -99,8 +99,8 @@ TombstoneBatch list_implied_erasures(Transaction& transaction, const TombstoneSt
   }
   TombstoneBatch erasures;
   for (const auto& [study_digest, counters] : counters_by_study) {
-    for (const RequestRow& row : load_rows(
-             transaction, transaction.query_ids("SELECT id FROM identifiers WHERE digest = ?1", {study_digest}))) {
+    for (const RequestRow& row :
+         RowRange(transaction, transaction.query_ids("SELECT id FROM identifiers WHERE digest = ?1", {study_digest}))) {
       const wire::ImageIdentifiers& image = row.get_image();
       for (const std::string& form : list_stored_forms(image.patient_id())) {
         const auto position = counters.find(compute_image_digest(digest_key, form, image.sop_instance_uid()));
