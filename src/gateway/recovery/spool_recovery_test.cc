@@ -174,7 +174,7 @@ TEST_F(SpoolRecoveryTest, NewReportsStayHeldDuringAnOpenRestore) {
       spool_.reset();
       if (is_state_damaged) {
         const auto connection = *open_spool_connection(options_);
-        const auto damage_state = [&] { connection->execute_statement("UPDATE spool SET state = key_check"); };
+        const auto damage_state = [&] { connection->execute_statement("UPDATE spool SET state = key_digest"); };
         ASSERT_TRUE(connection->run_transaction(damage_state).is_ok());
       }
       ASSERT_TRUE(!is_recovered || recover_spool(options_).is_ok());
@@ -231,7 +231,7 @@ TEST_F(SpoolRecoveryTest, OpenSpoolOrAnotherKeyIsRefusedAndLeavesTheFile) {
   SpoolOptions options = options_;
   options.key_file = directory_ / "other.key";
   ASSERT_TRUE(SpoolKey::create_file(options.key_file).is_ok());
-  EXPECT_THAT(recover_spool(options).get_error().message, HasSubstr("no row of format 6 is intact"));
+  EXPECT_THAT(recover_spool(options).get_error().message, HasSubstr("no row of format 7 is intact"));
   reopen_spool();
   EXPECT_TRUE(spool_->read_request(record.id).is_ok());
 }

@@ -5,7 +5,8 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr const char* kKeyCheckQuery = "SELECT key_check FROM spool";
+constexpr const char* kKeyCheckQuery = "SELECT * FROM spool";
+constexpr int kKeyCheckColumn = 1;  // Its name depends on the format.
 
 // Empty if it cannot be read.
 std::string read_key_check(const SpoolOptions& options) {
@@ -17,14 +18,14 @@ std::string read_key_check(const SpoolOptions& options) {
         fmt::format("file:{}?immutable=1", absl::StrReplaceAll(path, {{"%", "%25"}, {"?", "%3F"}, {"#", "%23"}})),
         SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
     const auto read_row = [&](const storage::SqliteDatabase::Row& row) {
-      key_check = row.get_bytes(0);
+      key_check = row.get_bytes(kKeyCheckColumn);
       return Status();
     };
     std::ignore = database.is_ok() ? database->run_statement(kKeyCheckQuery, {}, read_row) : Status();
   } else if (const auto connection = open_spool_connection(options); connection.is_ok()) {
     std::ignore = (*connection)->run_transaction({storage::TransactionMode::kSnapshot}, [&] {
       for (const storage::SqlRow& row : (*connection)->query_rows(kKeyCheckQuery)) {
-        key_check = row[0].bytes;
+        key_check = row.at(kKeyCheckColumn).bytes;
       }
     });
   }

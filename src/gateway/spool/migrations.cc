@@ -107,7 +107,13 @@ const std::vector<Migration>& list_migrations() {
       // See study_state.h. `token` is 0 after a release.
       {6,
        "study_leases",
-       {"CREATE TABLE study_leases (digest BYTEA PRIMARY KEY, token BIGINT NOT NULL, end_us BIGINT NOT NULL)"}}};
+       {"CREATE TABLE study_leases (digest BYTEA PRIMARY KEY, token BIGINT NOT NULL, end_us BIGINT NOT NULL)"}},
+      // A gateway of an earlier release that was paused during the conversion would refuse uploads with 409. Its query
+      // of the state now fails, for which it answers 503. The index only shows that this migration has run.
+      {7,
+       "spool_by_format",
+       {"ALTER TABLE spool RENAME COLUMN key_check TO key_digest",
+        "CREATE INDEX spool_by_format ON spool (format_version)"}}};
   return kMigrations;
 }
 // NOLINTEND(bugprone-suspicious-missing-comma)

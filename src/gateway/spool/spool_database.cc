@@ -313,6 +313,10 @@ Status SpoolDatabase::run_body(const storage::TransactionOptions& options, const
     status = read_directly(body);
   }
   status = status ? *status : commit_in_group(body);
+  // Such as another format or key, which is no fault of the operation, so that its sender must repeat it.
+  if (!status->is_ok() && status->get_error().code == ErrorCode::kFailedPrecondition) {
+    status = Error{ErrorCode::kUnavailable, status->get_error().message};
+  }
   return status->is_ok()
              ? Status()
              : add_context(status->get_error(), is_read ? "cannot read the spool" : "cannot write to the spool");

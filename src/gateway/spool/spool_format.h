@@ -10,7 +10,7 @@
 
 namespace twinfer::gateway {
 
-constexpr uint64_t kSpoolFormatVersion = 6;
+constexpr uint64_t kSpoolFormatVersion = 7;
 constexpr uint64_t kOldestEncryptedFormatVersion = 2;
 constexpr size_t kSpoolPageBytes = 4096;
 constexpr const char* kSpoolFileName = "spool.sqlite";
@@ -50,7 +50,7 @@ struct SpoolOptions {
 std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed,
                                             uint64_t* format_version = nullptr);
 
-// The column key_check of the table spool.
+// The second column of the table spool.
 inline std::string compute_key_check(const SpoolKey& key) { return key.compute_keyed_digest("key check"); }
 
 // For an error of a SQLite spool. Changes only one with kDataLoss.

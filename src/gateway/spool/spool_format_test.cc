@@ -1,5 +1,6 @@
 // The upgrade from format 2. tests/test_spool_upgrade.py covers format 1.
 
+#include "base/testing/error_matcher.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -17,7 +18,8 @@ class SpoolFormatTest : public testing::SpoolFixture {
       for (const char* statement :
            {"DROP TABLE identifiers", "DROP TABLE exclusions", "DROP TABLE previews", "DROP TABLE counter_changes",
             "DROP TABLE study_leases", "DROP INDEX queues_by_revision", "DROP INDEX spool_by_revision",
-            "ALTER TABLE spool DROP COLUMN revision"}) {
+            "DROP INDEX spool_by_format", "ALTER TABLE spool DROP COLUMN revision",
+            "ALTER TABLE spool RENAME COLUMN key_digest TO key_check"}) {
         connection->execute_statement(statement);
       }
       wire::SpoolState state;
@@ -53,6 +55,24 @@ TEST_F(SpoolFormatTest, Format2KeepsResultsKeysInputsReportsAndCounters) {
   run_in_transaction([](Transaction& transaction) {
     EXPECT_EQ(transaction.query_rows("SELECT format_version FROM spool").at(0)[0].integer, kSpoolFormatVersion);
   });
+}
+
+TEST_F(SpoolFormatTest, GatewayOfAnotherReleaseFindsAConvertedSpoolUnavailable) {
+  const Status former_query = spool_->get_database().run_write([](Transaction& transaction) {
+    transaction.query_rows("SELECT format_version, key_check, state FROM spool");  // Of releases 0.2.0 to 0.3.0.
+    return Status();
+  });
+  EXPECT_FALSE(former_query.is_ok());
+  if (spool_->is_shared()) {
+    EXPECT_THAT(former_query, IsError(ErrorCode::kUnavailable, "key_check"));
+    const auto connection = *open_spool_connection(options_);
+    const auto convert_spool = [&] {
+      connection->execute_statement("UPDATE spool SET format_version = ?1, state = key_digest",
+                                    {kSpoolFormatVersion + 1});
+    };
+    ASSERT_TRUE(connection->run_transaction(convert_spool).is_ok());
+    EXPECT_THAT(submit_request({}), IsError(ErrorCode::kUnavailable, "format version is"));
+  }
 }
 
 }  // namespace

@@ -371,7 +371,7 @@ TEST_F(SpoolTest, DamagedStateIsRebuilt) {
   {
     const auto connection = *open_spool_connection(options_);
     ASSERT_TRUE(
-        connection->run_transaction([&] { connection->execute_statement("UPDATE spool SET state = key_check"); })
+        connection->run_transaction([&] { connection->execute_statement("UPDATE spool SET state = key_digest"); })
             .is_ok());
   }
   reopen_spool();

@@ -155,9 +155,9 @@ TEST_F(SqliteSpoolTest, MissingKeyIsNamedAndNotReplaced) {
 TEST_F(SqliteSpoolTest, LaterFormatVersionIsRefused) {
   spool_.reset();
   ASSERT_TRUE(storage::SqliteDatabase::open_file(directory_ / kSpoolFileName, SQLITE_OPEN_READWRITE)
-                  ->run_script("PRAGMA user_version = 7")
+                  ->run_script("PRAGMA user_version = 8")
                   .is_ok());
-  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 7, expected 6"));
+  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 8, expected 7"));
 }
 
 TEST_F(SqliteSpoolTest, CancellationThatChangesNoRowIsNoRestore) {

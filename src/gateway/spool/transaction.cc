@@ -12,7 +12,7 @@ constexpr Duration kMaxRenewalInterval = std::chrono::seconds(2);
 
 // The newest version of the row is the first in this order, also while an open snapshot keeps the older ones.
 constexpr const char* kStateQuery =
-    "SELECT format_version, key_check, state, revision FROM spool ORDER BY revision DESC LIMIT 1";
+    "SELECT format_version, key_digest, state, revision FROM spool ORDER BY revision DESC LIMIT 1";
 constexpr const char* kCounterQuery =
     "SELECT CAST(sum(event_count) AS BIGINT), CAST(sum(exclusion_count) AS BIGINT), CAST(sum(used_bytes) AS BIGINT), "
     "CAST(sum(work_bytes) AS BIGINT), CAST(sum(undelivered_count) AS BIGINT), CAST(sum(refused_count) AS BIGINT), "
@@ -142,7 +142,7 @@ Result<bool> Transaction::read_state(bool is_migrated) {
   if (is_migrated && connection_->is_shared()) {
     send_query(sums, kCounterQuery);
   }
-  const SqlRows rows = query_rows(is_migrated ? kStateQuery : "SELECT format_version, key_check, state, 0 FROM spool");
+  const SqlRows rows = query_rows(is_migrated ? kStateQuery : "SELECT *, 0 FROM spool");
   if (rows.size() != 1) {
     return make_error(ErrorCode::kDataLoss, "the table spool has {} rows, expected 1", rows.size());
   }
@@ -193,7 +193,7 @@ void Transaction::store_state() {
   }
   state_.set_commit_count(state_.commit_count() + 1);
   execute_statement(
-      fmt::format("UPDATE spool SET format_version = ?1, key_check = ?2, state = ?3, revision = ?4 + 1{}",
+      fmt::format("UPDATE spool SET format_version = ?1, key_digest = ?2, state = ?3, revision = ?4 + 1{}",
                   connection_->is_shared() ? " WHERE revision = ?4" : ""),
       {kSpoolFormatVersion, compute_key_check(key_),
        key_.seal_value("spool", std::to_string(kSpoolFormatVersion), state_.SerializeAsString()), revision_});
