@@ -5,12 +5,15 @@ import http.client
 import json
 import signal
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
 from gateway_client import Gateway, send_http_request
+from harness import resending
 from harness.dicom_files import encode_dataset
+from harness.resending import resend_delayed_message
 from mock_pacs import create_scan, start_reporting_gateway
 from pydicom.uid import SecondaryCaptureImageStorage, generate_uid
 from small_models import compile_linear_model
@@ -75,19 +78,18 @@ def pause_first_gateway(cluster):
 
 @pytest.mark.needs_free_cores
 def test_gateway_that_has_not_stalled_refuses_no_change(run_twinfer, start_cluster, tmp_path):
-    """The other tests' senders repeat a message that is refused as delayed. This one does not."""
+    """These messages directly follow the start, which is no stall."""
     scan = create_scan(PatientID="FIRST")
     original, correction = encode_dataset(scan), encode_dataset(change_scan(scan, PatientID="SECOND"))
     note, patient = encode_dataset(create_rejection_note(scan)), {"patient_id": "FIRST"}
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
 
         def send_message(path, body=None):
-            return send_http_request(gateway.address, path, body, DICOM_TYPE)
+            return gateway.send_request(path, body, DICOM_TYPE)
 
         refuse_all_reports(gateway)
         gateway.pacs.index.add_instances(scan)
         gateway.cluster.kill_node("gateway0")
-        start_time_s = time.monotonic()
         gateway.cluster.restart_node("gateway0")
         responses = [send_message("/dicomweb/studies", body) for body in (original, correction, original)]
         responses.append(send_message("/v1/requests/erase", json.dumps(patient)))
@@ -97,10 +99,26 @@ def test_gateway_that_has_not_stalled_refuses_no_change(run_twinfer, start_clust
         for request in send_message("/v1/requests/find", json.dumps(patient)).json["requests"]:
             gateway.wait_for_result(request["request_id"])
             responses.append(send_message(f"/v1/reports/{request['request_id']}/release", b""))
-        # Otherwise neither the gateway's process nor a message is old enough for a refusal.
-        may_have_stalled = time.monotonic() - start_time_s > MAX_RECEIPT_AGE_S
-    print(f"may_have_stalled: {may_have_stalled}")
-    assert [response.status for response in responses] == [*[200] * 6, 202, 200] or may_have_stalled, responses
+    assert [response.status for response in responses] == [*[200] * 6, 202, 200], responses
+
+
+def test_stall_is_logged_and_a_sender_repeats_no_other_refusal(gateways, monkeypatch):
+    def count_attempts():
+        attempts = []
+        resend_delayed_message(lambda: attempts.append(1) or len(attempts), {1: "instance may be newer", 2: ""}.get)
+        return len(attempts)
+
+    cluster, start_time_s = gateways[0].cluster, time.time()
+    with monkeypatch.context() as patch:  # Neither a cluster nor a message that has taken time.
+        patch.setattr(resending, "CLUSTER_DIRECTORIES", set())
+        patch.setattr(resending, "time", types.SimpleNamespace(time=lambda: 0, sleep=lambda _: None))
+        assert count_attempts() == 1
+    cluster.send_signal(["gateway0"], signal.SIGSTOP)
+    time.sleep(resending.MIN_STALL_S + 0.2)
+    cluster.send_signal(["gateway0"], signal.SIGCONT)
+    wait_until(lambda: resending.has_logged_stall(gateways[0].config_file.with_name("log"), start_time_s), 60)
+    monkeypatch.setattr(resending, "time", types.SimpleNamespace(time=lambda: start_time_s, sleep=lambda _: None))
+    assert count_attempts() == 2
 
 
 def test_copy_with_a_slow_body_does_not_undo_a_correction(gateways):

@@ -243,11 +243,18 @@ def test_chest_is_turned_upright(chest_model, tmp_path, orientation, store_image
     assert np.array_equal(chest_model.read_gray_levels(path), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only attributes name a body part and a view")
+class ScoredPictureError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ScoredPictureError, reason="only attributes name a body part and a view")
 def test_other_picture_without_contradicting_attributes_is_refused(chest_model, tmp_path):
     Image.fromarray((SAMPLES >> 4).astype(np.uint8)).save(png_path := tmp_path / "no_radiograph.png")
     lateral_path = write_scan(tmp_path, ViewPosition="AP", SeriesDescription="Kifua upande")
-    assert [chest_model.classify_scan(path)["status"] for path in (png_path, lateral_path)] == ["failed"] * 2
+    statuses = {chest_model.classify_scan(path)["status"] for path in (png_path, lateral_path)}
+    if "succeeded" in statuses:
+        raise ScoredPictureError
+    assert statuses == {"failed"}
 
 
 def test_declared_term_is_turned_upright_or_refused(run_twinfer, tmp_path):

@@ -73,17 +73,22 @@ def test_latin_patient_id_of_0_2_0_has_its_replay_overlay_and_erasure(start_gate
     assert gateway.send_request(path).status == 404
 
 
-@pytest.mark.parametrize(
-    "is_resent",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stored input"))],
-)
+class UncheckedReportError(Exception):
+    pass
+
+
+NO_INPUT = pytest.mark.xfail(strict=True, raises=UncheckedReportError, reason="no stored input")
+
+
+@pytest.mark.parametrize("is_resent", [True, pytest.param(False, marks=NO_INPUT)])
 def test_report_of_0_2_0_has_a_range_check(start_gateway, is_resent):
     gateway, scan = start_gateway("0.2.0"), MISFILED_SCANS[0]
     gateway.store_scans([scan] if is_resent else [])
     gateway.pacs.select_status = lambda _: SUCCESS
     gateway.send_request("/v1/reports/release", method="POST")
     report = gateway.pacs.wait_for_report(scan)
-    assert not any(UNCHECKED_NOTICE in str(element.value) for element in report.iterall() if element.VR == "UT")
+    if any(UNCHECKED_NOTICE in str(element.value) for element in report.iterall() if element.VR == "UT"):
+        raise UncheckedReportError
 
 
 def test_study_that_spans_the_upgrade_has_one_patient(start_gateway):

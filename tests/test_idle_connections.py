@@ -27,8 +27,8 @@ def test_burst_after_an_idle_time_is_accepted(run_twinfer, start_cluster, replic
         cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "chest"))
         gateway = Gateway(cluster)
         assert submit_burst() == {202}
-        # The periodic transactions reuse the newest pooled connections, so the oldest one stays idle.
+        # The periodic transactions reuse the newest pooled connections, so the older ones stay idle.
         wait_until(lambda: query_database(url, f"SELECT count(*) {IDLE_SESSIONS}") != "0", 120)
         if cause == "pg_terminate_backend":
-            query_database(url, f"SELECT {cause}(pid, 60000) {IDLE_SESSIONS} ORDER BY state_change LIMIT 1")
+            query_database(url, f"SELECT {cause}(pid, 60000) {IDLE_SESSIONS}")
         assert submit_burst() == {202}

@@ -238,6 +238,21 @@ def find_root_offset(gateway, name):
         ) * PAGE_BYTES
 
 
+class StoppedByDamageError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StoppedByDamageError, reason="a write could overwrite intact rows")
+def test_damaged_page_stops_no_new_scan(gateway):
+    gateway.wait_for_result(submit_scan(gateway))
+    stop_gateway(gateway)
+    write_bytes_at(gateway.spool_file, find_root_offset(gateway, "requests"), bytes(PAGE_BYTES))
+    if gateway.cluster.run_command("restart", "--node", "gateway0", check=False).returncode != 0:
+        assert "twinfer spool recover" in read_start_error(gateway)
+        raise StoppedByDamageError
+    assert gateway.wait_for_result(submit_scan(gateway))["status"] == "succeeded"
+
+
 def test_recovery_finds_the_rows_that_a_damaged_cell_count_hides(gateway):
     erased_id = submit_scan(gateway)
     results = [gateway.wait_for_result(submit_scan(gateway)) for _ in range(3)]

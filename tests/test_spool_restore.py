@@ -315,7 +315,11 @@ def test_restored_spool_repeats_the_erasures_cancellations_and_drops(gateway, re
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
 
 
-UNKNOWN_STATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 logs no request's state")
+class ChangedOutcomeError(Exception):
+    pass
+
+
+UNKNOWN_STATE = pytest.mark.xfail(strict=True, raises=ChangedOutcomeError, reason="0.2.0 logs no request's state")
 
 
 @pytest.mark.parametrize("former_entry_index", [None, pytest.param(0, marks=UNKNOWN_STATE), 1])
@@ -339,8 +343,10 @@ def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path, former_entr
         for path in list(gateway.tombstone_file.parent.glob(f"{gateway.tombstone_file.name}*")):
             path.unlink()  # 0.2.0 had no request log either.
     restore_spool(gateway, backup_directory)
-    assert [request["status"] for request in list_requests(gateway)] == statuses
+    assert (restored_statuses := [request["status"] for request in list_requests(gateway)])[::2] == statuses[::2]
     assert list_hold_causes(gateway) == deliver_reports(gateway) == []
+    if restored_statuses != statuses:
+        raise ChangedOutcomeError(restored_statuses)
 
 
 @pytest.mark.parametrize("has_tables", [False, True])
@@ -552,12 +558,18 @@ def test_dump_of_a_restored_dump_is_recognised_on_a_new_server(gateway):
 
 @pytest.mark.parametrize("is_moved", [False, True])
 def test_move_keeps_the_mark_of_a_restore(gateway, request, is_moved):
-    gateway.wait_for_result(submit_scan(gateway))
+    """The backup's request has a real timeout of 5 s. Only the history that the restore loses has a longer one."""
+    stop_gateway(gateway)
+    gateway.config_file.write_text("live_timeout_s = 5\n" + gateway.config_file.read_text())
+    gateway.cluster.restart_node("gateway0")
+    gateway.wait_for_result(submit_scan(gateway, "?priority=backfill"))
     gateway.cluster.kill_node("pair0-party0")
     gateway.store_scans([create_scan(PatientID="SCORED")])
     request_id = gateway.send_request("/v1/status").json["recent_requests"][0]["request_id"]
     gateway.cluster.kill_node("gateway0")
     backup_directory = shutil.copytree(gateway.data_directory, gateway.data_directory.with_name("backup"))
+    with contextlib.closing(sqlite3.connect(gateway.spool_file)) as spool, spool:
+        spool.execute("UPDATE pending SET deadline_us = deadline_us + 3600000000")
     gateway.cluster.restart_node("pair0-party0")
     gateway.cluster.restart_node("gateway0")
     assert deliver_reports(gateway) == ["SCORED"]
@@ -568,14 +580,9 @@ def test_move_keeps_the_mark_of_a_restore(gateway, request, is_moved):
     shutil.rmtree(gateway.data_directory)
     shutil.copytree(backup_directory, gateway.data_directory)
     run_spool_command(gateway, "mark-restored")
-    expiry = "UPDATE pending SET deadline_us = 1"  # As after live_timeout_s.
     if is_moved:
-        set_database_url(gateway, url := request.getfixturevalue("replicated_postgres").create_database())
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
         run_spool_command(gateway, "move")
-        query_database(url, expiry)
-    else:
-        with contextlib.closing(sqlite3.connect(gateway.spool_file)) as spool, spool:
-            spool.execute(expiry)
     with run_unready_gateway(gateway):
         gateway.send_request("/v1/reports/release", method="POST")
         wait_until(lambda: gateway.send_request(f"/v1/requests/{request_id}").json.get("status") != "pending", 120)

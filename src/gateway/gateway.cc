@@ -207,7 +207,21 @@ void Gateway::start_draining(Task on_drained) {
   drain_deadline_ = loop_.get_time() + config_.drain_timeout;
 }
 
+void Gateway::log_stall() {
+  const uint64_t clock_us = spool_->get_database().get_position().clock_us;
+  const uint64_t previous_clock_us = std::exchange(spool_clock_us_, clock_us);
+  if (clock_us == previous_clock_us) {
+    return;
+  }
+  const TimePoint now = loop_.get_time();
+  if (const Duration gap = now - std::exchange(spool_clock_time_, now);
+      previous_clock_us != 0 && gap > Receipt::kMaxAge / 2) {
+    spdlog::info("the gateway or its spool has stalled for {:.1f} s", to_seconds(gap));
+  }
+}
+
 void Gateway::run_periodic_checks() {
+  log_stall();
   publish_state();
   // A pair update can add a server outside loopback.
   http_server_.set_allows_anonymous(config::is_local_cluster(cluster_owner_.get_cluster()));

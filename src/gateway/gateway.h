@@ -41,6 +41,8 @@ class Gateway {
   Status start_interfaces(prometheus::Registry& metrics);
   Status start_dicom_threads(prometheus::Registry& metrics);
   Status check_pair_readiness(const client::PairChannel& channel) const;
+  // Logs a time without a transaction, which explains the refusals of delayed messages that follow it.
+  void log_stall();
   void run_periodic_checks();
   void maintain_spool_periodically();
 
@@ -67,6 +69,8 @@ class Gateway {
 
   SpoolUsage spool_usage_;
   bool has_spool_failed_ = false;  // As last logged.
+  uint64_t spool_clock_us_ = 0;
+  TimePoint spool_clock_time_;  // When log_stall() first saw that value.
   InterfaceCertificates certificates_;
   Task on_drained_;
   TimePoint drain_deadline_;

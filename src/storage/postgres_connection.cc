@@ -107,7 +107,8 @@ Result<std::vector<Settings>> parse_url(const std::string& url) {
     return Error{ErrorCode::kInvalidArgument,
                  "in the URL's user, password and database, write '@' as %40 and '/' as %2F"};
   }
-  Settings settings = {{"connect_timeout", "2"}, {"fallback_application_name", "twinfer"}};
+  // libpq counts whole seconds, so this allows at least 2 s.
+  Settings settings = {{"connect_timeout", "3"}, {"fallback_application_name", "twinfer"}};
   for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
     if (option->val != nullptr) {
       settings[option->keyword] = option->val;

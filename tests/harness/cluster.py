@@ -17,6 +17,8 @@ from harness.polling import wait_until
 from harness.processes import is_stopped, read_stat_fields, read_status_integer
 from harness.programs import Program
 
+CLUSTER_DIRECTORIES: set[Path] = set()  # Of this process's clusters.
+
 
 def get_server_names(pair: int) -> list[str]:
     return [f"pair{pair}-party{party}" for party in (0, 1)]
@@ -27,6 +29,7 @@ class Cluster:
         self.program = program
         self.run_twinfer = program.run_process
         self.directory = directory
+        CLUSTER_DIRECTORIES.add(directory)
         self.file = directory / "cluster.toml"
 
     def run_command(self, command: str, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
