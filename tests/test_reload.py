@@ -12,6 +12,7 @@ import time
 
 import pytest
 from conftest import edit_file, wait_until
+from harness.cluster import get_server_names
 from small_models import compile_linear_model, write_scans
 
 SUCCEEDED = "twinfer_succeeded_attempts_total"
@@ -57,7 +58,7 @@ def run_load(twinfer_binary, cluster, model, tmp_path):
 
 def wait_for_increase(cluster, node_name, metric_name, amount=5):
     initial_value = cluster.get_metric(node_name, metric_name)
-    wait_until(lambda: cluster.get_metric(node_name, metric_name) >= initial_value + amount, 120)
+    wait_until(lambda: cluster.get_metric(node_name, metric_name) >= initial_value + amount)
 
 
 def query_status(run_twinfer, cluster):
@@ -296,12 +297,27 @@ def test_a_node_notifies_systemd_only_once_it_listens(cluster, twinfer_binary, t
                 process.kill()
 
 
+def add_revocation(cluster, organisation, name):
+    output = cluster.run_twinfer("certificate", "show", cluster.directory / f"credentials/{name}.crt", "--json").stdout
+    serial_number = json.loads(output)["serial_number"]
+    edit_file(cluster.file, f"name = '{organisation}'", rf"\g<0>\nrevoked_serial_numbers = ['{serial_number}']")
+
+
+def test_a_server_whose_certificate_is_revoked_applies_the_other_revocations(cluster, run_twinfer):
+    former_file = cluster.directory / "former.toml"
+    former_file.write_text(cluster.file.read_text())
+    add_revocation(cluster, "monitor", "monitor")
+    add_revocation(cluster, "operator0", "pair0-party0")
+    cluster.send_signal([*get_server_names(0), *get_server_names(1)], signal.SIGHUP)
+    command = ["usage", "--cluster", former_file, "--json"]
+    wait_until(lambda: json.loads(run_twinfer(*command, check=False).stdout)["failed_server_count"] == 4)
+
+
 def test_a_refused_reload_applies_the_added_revocations(cluster, run_twinfer, tmp_path):
     former_file = cluster.directory / "former.toml"
     former_file.write_text(cluster.file.read_text())
     prefix = cluster.directory / "credentials/hospital0"
-    serial_number = json.loads(run_twinfer("certificate", "show", f"{prefix}.crt", "--json").stdout)["serial_number"]
-    edit_file(cluster.file, "name = 'hospital0'", rf"\g<0>\nrevoked_serial_numbers = ['{serial_number}']")
+    add_revocation(cluster, "hospital0", "hospital0")
     edit_file(cluster.file, r"round_trip_ms = .*", "round_trip_ms = 500")
     assert "refused the reload" in cluster.run_command("reload", check=False).stderr
     flags = ["--cluster", former_file, "--certificate", f"{prefix}.crt", "--private-key", f"{prefix}.key"]

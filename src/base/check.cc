@@ -11,4 +11,11 @@ void abort_on_failed_check(const char* condition, const char* file, int line) {
   std::abort();
 }
 
+void check_memory_integrity(bool is_intact, const char* description) {
+  if (!is_intact) {
+    spdlog::critical("{} has changed in memory, which may be faulty", description);
+    std::abort();
+  }
+}
+
 }  // namespace twinfer

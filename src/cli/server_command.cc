@@ -94,7 +94,8 @@ Status run_server(const std::string& config_path) {
         auto service = std::make_unique<ServerService>();
         TWINFER_RETURN_IF_ERROR(service->start_server(config, resources));
         return std::unique_ptr<node::NodeService>(std::move(service));
-      });
+      },
+      config.data_directory / "pairs.update");
 }
 
 }  // namespace

@@ -8,6 +8,8 @@ namespace twinfer::config {
 
 class TableReader;
 
+inline constexpr size_t kMaxPairUpdateBytes = size_t{1} << 20;
+
 // Reads the table `pair_update` of the file from which the rest of `cluster` was read.
 PairUpdate read_pair_update(TableReader table, const ClusterConfig& cluster);
 

@@ -10,7 +10,9 @@ constexpr size_t kMaxNameLength = 64;
 constexpr std::string_view kNameCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.";
 }  // namespace
 
-std::string_view get_role_name(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
+std::string_view get_role_name(Role role) {
+  return role == Role::kPairUpdatePeer ? "pair update peer" : kRoleNames.at(static_cast<size_t>(role));
+}
 
 Result<Role> parse_role(std::string_view name) {
   const auto* position = std::find(kRoleNames.begin(), kRoleNames.end(), name);

@@ -10,7 +10,9 @@
 namespace twinfer::identity {
 
 // A monitor may only read the status of nodes.
-enum class Role { kServer, kDealer, kVendor, kHospital, kMonitor };
+// No certificate names kPairUpdatePeer. It is a server of the same operator, which the cluster file need not list, on a
+// connection that only exchanges pair updates.
+enum class Role { kServer, kDealer, kVendor, kHospital, kMonitor, kPairUpdatePeer };
 
 // "server", "dealer", "vendor", "hospital" or "monitor".
 std::string_view get_role_name(Role role);

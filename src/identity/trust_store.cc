@@ -180,8 +180,8 @@ std::optional<std::string> TrustStore::find_revoked_serial_number(const Authorit
   return std::nullopt;
 }
 
-Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain,
-                                                  unsigned long verification_flags) const {
+Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain, unsigned long verification_flags,
+                                                  bool allows_unlisted_node) const {
   TWINFER_ASSIGN_OR_RETURN(const Authority* authority, find_authority(chain, verification_flags));
   const auto [unit, name] = get_subject(chain.front());
   const auto role = parse_role(unit);
@@ -197,7 +197,7 @@ Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain,
   if (const auto serial_number = find_revoked_serial_number(*authority, chain)) {
     return RecordSigner{identity, *serial_number, /*is_revoked=*/true};
   }
-  if ((*role == Role::kServer || *role == Role::kDealer) && !nodes_.contains(identity)) {
+  if ((*role == Role::kServer || *role == Role::kDealer) && !nodes_.contains(identity) && !allows_unlisted_node) {
     return make_error(ErrorCode::kPermissionDenied, "the cluster file does not list {}", identity.to_string());
   }
   return RecordSigner{.identity = identity,
@@ -215,6 +215,16 @@ Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain, s
     *authority_key = subject.authority_key;
   }
   return subject.identity;
+}
+
+Result<Identity> TrustStore::authenticate_pair_update_peer(const CertificateChain& chain,
+                                                           const std::string& organisation) const {
+  TWINFER_ASSIGN_OR_RETURN(const RecordSigner subject, identify_subject(chain, 0, /*allows_unlisted_node=*/true));
+  if (subject.is_revoked || subject.identity.role != Role::kServer || subject.identity.organisation != organisation) {
+    return make_error(ErrorCode::kPermissionDenied, "{} is revoked or no server of {}", subject.identity.to_string(),
+                      organisation);
+  }
+  return Identity{Role::kPairUpdatePeer, organisation, subject.identity.name};
 }
 
 std::optional<std::string> TrustStore::find_assigned_owner(const std::string& model_name) const {

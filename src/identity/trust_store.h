@@ -38,6 +38,8 @@ class TrustStore final : public SignatureVerifier {
   // Checks the signatures, validity periods, revocations, role and name. The caller checks possession of the key.
   // `authority_key` receives the entry of list_authority_keys() that verified the chain.
   Result<Identity> authenticate_chain(const CertificateChain& chain, std::string* authority_key = nullptr) const;
+  // The same for a server of `organisation`, whose name need not be listed. The result has Role::kPairUpdatePeer.
+  Result<Identity> authenticate_pair_update_peer(const CertificateChain& chain, const std::string& organisation) const;
   // Ignores validity periods: a stored record outlives the certificate that signed it.
   Result<RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override;
   std::optional<std::string> find_assigned_owner(const std::string& model_name) const override;
@@ -82,7 +84,8 @@ class TrustStore final : public SignatureVerifier {
   Result<const Authority*> find_authority(const CertificateChain& chain, unsigned long verification_flags) const;
   std::optional<std::string> find_revoked_serial_number(const Authority& authority,
                                                         const CertificateChain& chain) const;
-  Result<RecordSigner> identify_subject(const CertificateChain& chain, unsigned long verification_flags) const;
+  Result<RecordSigner> identify_subject(const CertificateChain& chain, unsigned long verification_flags,
+                                        bool allows_unlisted_node = false) const;
 
   std::vector<Authority> authorities_;
   std::chrono::sys_seconds first_authority_expiry_time_ = std::chrono::sys_seconds::max();

@@ -11,9 +11,11 @@
 #include "base/system_event_loop.h"
 #include "base/worker_pool.h"
 #include "config/table_reader.h"
+#include "node/code_verifier.h"
 #include "node/node_http_server.h"
 #include "node/node_log.h"
 #include "node/node_metrics.h"
+#include "node/pair_update_exchanger.h"
 #include "node/service_manager.h"
 #include "node/signal_watcher.h"
 #include "transport/tls_network.h"
@@ -24,6 +26,7 @@ namespace {
 // After the drain, for closing the connections and files and for joining the threads.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(4);
 constexpr Duration kBufferEvictionInterval = std::chrono::seconds(10);
+constexpr Duration kCodeCheckInterval = std::chrono::seconds(1);
 // For a session's connections, and those of the previous session that are still closing.
 constexpr size_t kReservedServerConnectionCount = 2 * config::kMaxPeerConnectionCount;
 
@@ -61,11 +64,12 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
         threads_(config_.io_thread_count,
                  config_.worker_thread_count > 0 ? config_.worker_thread_count : get_available_core_count()) {}
 
-  Status run_service(const NodeServiceFactory& create_service) {
+  Status run_service(const NodeServiceFactory& create_service, const std::filesystem::path& pair_update_path) {
     // The last eighth is for the code, the sockets' buffers and small allocations.
     get_buffer_cache().set_limits(
         {.cached_bytes = config_.memory_limit_bytes / 4, .total_bytes = config_.memory_limit_bytes / 8 * 7});
     evict_idle_buffers();
+    schedule_code_check(std::make_shared<const CodeVerifier>());
     TWINFER_ASSIGN_OR_RETURN(const auto credentials, config::load_node_credentials(config_));
     TWINFER_ASSIGN_OR_RETURN(
         network_, transport::create_tls_network(
@@ -74,6 +78,13 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
                        config_.identity.role == identity::Role::kServer ? kReservedServerConnectionCount : 0}));
     adopt_configuration(credentials);
     TWINFER_ASSIGN_OR_RETURN(service_, create_service(resources_));
+    if (!pair_update_path.empty()) {
+      update_exchanger_.emplace(loop_, disk_executor_, *network_, config_, pair_update_path,
+                                [this] { apply_cluster(); });
+      if (update_exchanger_->has_received_update()) {
+        apply_cluster();
+      }
+    }
     NodeHttpServer http_server(
         loop_, registry_, [this] { return update_status(); },
         [this](const auto& trace) { return service_->start_trace(trace); });
@@ -94,6 +105,12 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
   Result<std::unique_ptr<transport::Listener>> listen_at(const config::Address& address,
                                                          transport::AcceptCallback on_accepted) override {
     return network_->listen_at(address, [this, on_accepted = std::move(on_accepted)](auto connection) mutable {
+      if (connection->get_peer().role == identity::Role::kPairUpdatePeer) {
+        if (update_exchanger_) {
+          update_exchanger_->accept_connection(std::move(connection));
+        }
+        return;
+      }
       const bool is_monitor = connection->get_peer().role == identity::Role::kMonitor;
       if (is_monitor) {
         connection->send_message(update_status());
@@ -110,14 +127,18 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
   const config::ClusterConfig& get_cluster() const override { return config_.cluster; }
   Status apply_pair_update(const std::string& signed_update) override {
     TWINFER_ASSIGN_OR_RETURN(config::ClusterConfig cluster, config::apply_pair_update(config_.cluster, signed_update));
-    TWINFER_RETURN_IF_ERROR(network_->replace_credentials(*credentials_, cluster.trust_store));
+    network_->replace_trust_store(cluster.trust_store);
     config_.cluster = std::move(cluster);
     spdlog::info("applied pair update {}, which has {} pairs", config_.cluster.pair_update.serial_number,
                  config_.cluster.pairs.size());
     if (service_ != nullptr) {
-      service_->apply_cluster(config_.cluster);
+      apply_cluster();
     }
     return {};
+  }
+
+  void apply_cluster() {
+    service_->apply_cluster(update_exchanger_ ? update_exchanger_->get_served_cluster() : config_.cluster);
   }
 
   void evict_idle_buffers() {
@@ -125,12 +146,18 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
     loop_.post_after(kBufferEvictionInterval, [this] { evict_idle_buffers(); });
   }
 
+  void schedule_code_check(const std::shared_ptr<const CodeVerifier>& verifier) {
+    loop_.post_after(kCodeCheckInterval, [this, verifier] {
+      threads_.get_workers().submit(0, [verifier] { verifier->check_code(); });
+      schedule_code_check(verifier);
+    });
+  }
+
   void adopt_configuration(const identity::Credentials& credentials) {
     spdlog::set_level(spdlog::level::from_str(config_.log_level));
     for (const Error& unknown_key : config_.cluster.unknown_keys) {
       spdlog::warn("ignoring {}", unknown_key.message);
     }
-    credentials_ = credentials;
     verifier_.set_trust_store(config_.cluster.trust_store);
     status_.set_software_version(TWINFER_VERSION);
     status_.set_min_protocol_version(transport::ProtocolVersions().client.minimum);
@@ -149,20 +176,23 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
     TWINFER_RETURN_IF_ERROR(network_->replace_credentials(credentials, config.cluster.trust_store));
     config_ = std::move(config);
     adopt_configuration(credentials);
-    service_->apply_cluster(config_.cluster);
+    apply_cluster();
     return {};
   }
 
-  // A revocation must not wait for the correction of an unrelated change.
+  // A revocation, or this server's removal, must not wait for the correction of an unrelated change.
   Status apply_added_revocations() {
     TWINFER_ASSIGN_OR_RETURN(config::TableReader table, config::TableReader::open_file(config_.path));
     TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(table.read_path("cluster_file")));
     if (auto trust_store = config_.cluster.trust_store.add_revocations(cluster.trust_store)) {
-      TWINFER_RETURN_IF_ERROR(network_->replace_credentials(*credentials_, *trust_store));
+      network_->replace_trust_store(*trust_store);
       config_.cluster.trust_store = *std::move(trust_store);
       verifier_.set_trust_store(config_.cluster.trust_store);
-      service_->apply_cluster(config_.cluster);
+      apply_cluster();
       spdlog::warn("applied only the added revocations of cluster file {}", cluster.digest);
+    }
+    if (update_exchanger_) {
+      update_exchanger_->offer_update(cluster.pair_update.signed_update);
     }
     return {};
   }
@@ -207,7 +237,6 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
   SignalWatcher signals_{{SIGTERM, SIGINT, SIGHUP}};
   config::NodeConfig config_;
   NodeFileLoader load_file_;
-  std::optional<identity::Credentials> credentials_;
   wire::NodeStatus status_;  // The fields that only a reload changes.
   ReplaceableVerifier verifier_;
   SystemEventLoop loop_;
@@ -218,13 +247,14 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
   std::unique_ptr<transport::TlsNetwork> network_;
   const NodeResources resources_{loop_, threads_.get_workers(), disk_executor_, *this, registry_, verifier_, *this};
   std::unique_ptr<NodeService> service_;
+  std::optional<PairUpdateExchanger> update_exchanger_;
   bool is_draining_ = false;
 };
 
 }  // namespace
 
 Status run_node_process(const config::NodeConfig& config, NodeFileLoader load_file,
-                        const NodeServiceFactory& create_service) {
+                        const NodeServiceFactory& create_service, const std::filesystem::path& pair_update_path) {
   rlimit file_limit{};
   getrlimit(RLIMIT_NOFILE, &file_limit);
   file_limit.rlim_cur = file_limit.rlim_max;
@@ -234,7 +264,7 @@ Status run_node_process(const config::NodeConfig& config, NodeFileLoader load_fi
     spdlog::log(status.get_error().code == ErrorCode::kNotFound ? spdlog::level::info : spdlog::level::warn,
                 "the restore of a memory snapshot would not be detected: {}", status.get_error().message);
   }
-  TWINFER_RETURN_IF_ERROR(NodeProcess(config, load_file).run_service(create_service));
+  TWINFER_RETURN_IF_ERROR(NodeProcess(config, load_file).run_service(create_service, pair_update_path));
   spdlog::info("stopped");
   return {};
 }

@@ -56,8 +56,8 @@ using NodeServiceFactory = std::function<Result<std::unique_ptr<NodeService>>(co
 using NodeFileLoader = Result<config::NodeConfig> (*)(const std::filesystem::path&);
 
 // Runs the node on the calling thread until it has drained. A reload is refused if `load_file` fails, since the node
-// would not restart with those files.
+// would not restart with those files. Only a server has a `pair_update_path`: see node/pair_update_exchanger.h.
 Status run_node_process(const config::NodeConfig& config, NodeFileLoader load_file,
-                        const NodeServiceFactory& create_service);
+                        const NodeServiceFactory& create_service, const std::filesystem::path& pair_update_path = {});
 
 }  // namespace twinfer::node

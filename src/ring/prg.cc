@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "ring/elementwise.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "ring/prg.cc"
@@ -148,9 +149,16 @@ HWY_EXPORT(encrypt_counters);
 
 Prg::Prg(const Seed& seed) {
   HWY_DYNAMIC_DISPATCH(expand_key)(seed.bytes.data(), reinterpret_cast<uint8_t*>(&round_keys_));
+  checksum_ = compute_array_checksum(round_keys_);
 }
 
-Prg::~Prg() { explicit_bzero(&round_keys_, sizeof(round_keys_)); }
+Prg::~Prg() {
+  check_key();
+  explicit_bzero(&round_keys_, sizeof(round_keys_));
+  explicit_bzero(&checksum_, sizeof(checksum_));
+}
+
+void Prg::check_key() const { check_memory_integrity(compute_array_checksum(round_keys_) == checksum_, "a key"); }
 
 void Prg::fill_bytes(StreamId stream, uint64_t byte_offset, MutableBytes output) const {
   TWINFER_CHECK(byte_offset % 64 == 0 && output.size() % 64 == 0);

@@ -21,6 +21,9 @@ class Prg {
   explicit Prg(const Seed& seed);
   ~Prg();
 
+  // Aborts the process if a bit of the key has flipped. The destructor calls it.
+  void check_key() const;
+
   // Writes the bytes of `stream` from `byte_offset` on. The offset and the size are multiples of 64.
   void fill_bytes(StreamId stream, uint64_t byte_offset, MutableBytes output) const;
 
@@ -38,6 +41,7 @@ class Prg {
 
  private:
   alignas(16) std::array<std::array<uint8_t, 16>, 11> round_keys_;
+  uint64_t checksum_;
 };
 
 }  // namespace twinfer::ring

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kInputBufferBytes = 128 << 10;
 
 std::string format_protocol_name(wire::Protocol protocol, int version) {
-  constexpr std::array kNames{"twinfer", "twinfer-peer", "twinfer-dealer"};
+  constexpr std::array kNames{"twinfer", "twinfer-peer", "twinfer-dealer", "twinfer-pairs"};
   return fmt::format("{}/{}", kNames.at(static_cast<size_t>(protocol)), version);
 }
 
@@ -25,7 +25,7 @@ int select_protocol_name(SSL*, const uint8_t** selected, uint8_t* selected_size,
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
-int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
+int verify_peer(X509_STORE_CTX* store_context, void* context) {
   identity::CertificateChain chain;
   const auto* presented = X509_STORE_CTX_get0_untrusted(store_context);  // Begins with the peer's certificate.
   for (int index = 0; index < sk_X509_num(presented); ++index) {
@@ -35,8 +35,7 @@ int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
   }
   auto* session = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store_context, SSL_get_ex_data_X509_STORE_CTX_idx()));
   auto& handshake = *static_cast<HandshakeState*>(SSL_get_app_data(session));
-  auto peer =
-      static_cast<const identity::TrustStore*>(trust_store)->authenticate_chain(chain, &handshake.authority_key);
+  auto peer = static_cast<const TlsContext*>(context)->authenticate_peer(session, chain, &handshake.authority_key);
   if (peer.is_ok() && handshake.expected_peer && *peer != *handshake.expected_peer) {
     peer = make_error(ErrorCode::kPermissionDenied, "the peer is {}, expected {}", peer->to_string(),
                       handshake.expected_peer->to_string());
@@ -52,15 +51,31 @@ int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
 Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const identity::Credentials& credentials,
                                                                      const identity::TrustStore& trust_store,
                                                                      ProtocolVersions versions) {
-  const identity::CertificateChain& chain = credentials.get_chain();
-  const auto own_identity = trust_store.authenticate_chain(chain);
+  const auto own_identity = trust_store.authenticate_chain(credentials.get_chain());
   if (!own_identity.is_ok()) {
     return add_context(own_identity.get_error(), "the local credentials do not belong to this cluster");
   }
   const auto result = std::make_shared<TlsContext>();
   result->trust_store_ = trust_store;
-  result->context_ = identity::adopt_pointer(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* context = result->context_.get();
+  result->credentials_ = credentials;
+  result->versions_ = versions;
+  result->identity_ = *own_identity;
+  TWINFER_RETURN_IF_ERROR(result->create_openssl_context());
+  TWINFER_RETURN_IF_ERROR(result->check_handshake(*own_identity));
+  return std::shared_ptr<const TlsContext>(result);
+}
+
+std::shared_ptr<const TlsContext> TlsContext::replace_trust_store(const identity::TrustStore& trust_store) const {
+  const auto result = std::make_shared<TlsContext>(*this);
+  result->trust_store_ = trust_store;
+  TWINFER_CHECK(result->create_openssl_context().is_ok());
+  return result;
+}
+
+Status TlsContext::create_openssl_context() {
+  const identity::CertificateChain& chain = credentials_->get_chain();
+  context_ = identity::adopt_pointer(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = context_.get();
   TWINFER_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   TWINFER_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   TWINFER_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
@@ -68,16 +83,18 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Messages carry their sizes, so truncation is detected.
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_cert_verify_callback(context, verify_peer, &result->trust_store_);
-  result->versions_ = versions;
-  result->role_ = own_identity->role;
+  SSL_CTX_set_cert_verify_callback(context, verify_peer, this);
+  protocol_list_.clear();
   for (const wire::Protocol protocol : {wire::Protocol::kClient, wire::Protocol::kPeer, wire::Protocol::kDealer}) {
-    result->protocol_list_ += result->list_versions(protocol);
+    protocol_list_ += list_versions(protocol);
   }
-  SSL_CTX_set_alpn_select_cb(context, select_protocol_name, &result->protocol_list_);
+  if (identity_.role == identity::Role::kServer) {
+    protocol_list_ += list_versions(wire::Protocol::kPairUpdate);
+  }
+  SSL_CTX_set_alpn_select_cb(context, select_protocol_name, &protocol_list_);
 
   bool is_usable = SSL_CTX_use_certificate(context, chain.front().get()) == 1 &&
-                   SSL_CTX_use_PrivateKey(context, credentials.get_private_key().get()) == 1;
+                   SSL_CTX_use_PrivateKey(context, credentials_->get_private_key().get()) == 1;
   for (size_t index = 1; is_usable && index < chain.size(); ++index) {
     is_usable = SSL_CTX_add1_chain_cert(context, chain[index].get()) == 1;
   }
@@ -85,8 +102,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
     return make_error(ErrorCode::kInvalidArgument, "TLS cannot use the credentials: {}",
                       identity::take_openssl_error());
   }
-  TWINFER_RETURN_IF_ERROR(result->check_handshake(*own_identity));
-  return std::shared_ptr<const TlsContext>(result);
+  return {};
 }
 
 Status TlsContext::check_handshake(const identity::Identity& own_identity) const {
@@ -132,17 +148,29 @@ TlsSession TlsContext::create_session(int socket_descriptor, HandshakeState& han
   return session;
 }
 
+Result<identity::Identity> TlsContext::authenticate_peer(const SSL* session, const identity::CertificateChain& chain,
+                                                         std::string* authority_key) const {
+  // TLS 1.3 selects the protocol before either side sends its certificate.
+  return get_protocol_version(session, identity::Role::kPairUpdatePeer).is_ok()
+             ? trust_store_.authenticate_pair_update_peer(chain, identity_.organisation)
+             : trust_store_.authenticate_chain(chain, authority_key);
+}
+
 wire::Protocol TlsContext::select_protocol(identity::Role peer_role) const {
   using identity::Role;
   const auto is_node = [](Role role) { return role == Role::kServer || role == Role::kDealer; };
-  if (!is_node(role_) || !is_node(peer_role)) {
+  if (peer_role == Role::kPairUpdatePeer) {
+    return wire::Protocol::kPairUpdate;
+  }
+  if (!is_node(identity_.role) || !is_node(peer_role)) {
     return wire::Protocol::kClient;
   }
-  return role_ == Role::kServer && peer_role == Role::kServer ? wire::Protocol::kPeer : wire::Protocol::kDealer;
+  return identity_.role == Role::kServer && peer_role == Role::kServer ? wire::Protocol::kPeer
+                                                                       : wire::Protocol::kDealer;
 }
 
 std::string TlsContext::list_versions(wire::Protocol protocol) const {
-  const wire::VersionRange& range = versions_.get_range(protocol);
+  const wire::VersionRange range = versions_.get_range(protocol);
   std::string names;
   for (int version = range.maximum; version >= range.minimum; --version) {
     const std::string name = format_protocol_name(protocol, version);
@@ -156,7 +184,7 @@ Result<int> TlsContext::get_protocol_version(const SSL* session, identity::Role 
   unsigned size = 0;
   SSL_get0_alpn_selected(session, &name, &size);
   const wire::Protocol protocol = select_protocol(peer_role);
-  const wire::VersionRange& range = versions_.get_range(protocol);
+  const wire::VersionRange range = versions_.get_range(protocol);
   for (int version = range.minimum; version <= range.maximum; ++version) {
     if (std::string_view(reinterpret_cast<const char*>(name), size) == format_protocol_name(protocol, version)) {
       return version;

@@ -29,9 +29,15 @@ class TlsContext {
                                                                   const identity::TrustStore& trust_store,
                                                                   ProtocolVersions versions);
 
+  // A context with the same credentials, which `trust_store` may revoke.
+  std::shared_ptr<const TlsContext> replace_trust_store(const identity::TrustStore& trust_store) const;
+
   // A session on a non-blocking socket that reads many records per system call.
   TlsSession create_session(int socket_descriptor, HandshakeState& handshake) const;
 
+  // Only a connection with Protocol::kPairUpdate admits a server that the trust store does not list.
+  Result<identity::Identity> authenticate_peer(const SSL* session, const identity::CertificateChain& chain,
+                                               std::string* authority_key = nullptr) const;
   const identity::TrustStore& get_trust_store() const { return trust_store_; }
   // The version that the completed handshake of `session` selected. Fails unless it is of the protocol for `peer_role`.
   Result<int> get_protocol_version(const SSL* session, identity::Role peer_role) const;
@@ -39,6 +45,7 @@ class TlsContext {
   Error take_tls_error(int ssl_error) const;
 
  private:
+  Status create_openssl_context();
   // Runs a handshake with itself in memory, since OpenSSL loads keys with which TLS 1.3 cannot sign.
   Status check_handshake(const identity::Identity& own_identity) const;
   wire::Protocol select_protocol(identity::Role peer_role) const;
@@ -46,9 +53,10 @@ class TlsContext {
   std::string list_versions(wire::Protocol protocol) const;
   Error make_version_error() const;
 
+  std::optional<identity::Credentials> credentials_;
   identity::TrustStore trust_store_;
   ProtocolVersions versions_;
-  identity::Role role_{};
+  identity::Identity identity_;
   std::string protocol_list_;  // The versions of all protocols, since a listener learns its peer's role later.
   std::shared_ptr<SSL_CTX> context_;
 };

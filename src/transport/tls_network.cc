@@ -240,12 +240,20 @@ class AsioNetwork final : public TlsNetwork {
                              const identity::TrustStore& trust_store) override {
     TWINFER_ASSIGN_OR_RETURN(auto context,
                              TlsContext::create_context(credentials, trust_store, settings_.options.protocol_versions));
+    apply_context(std::move(context));
+    return {};
+  }
+
+  void replace_trust_store(const identity::TrustStore& trust_store) override {
+    apply_context(settings_.context_holder->get_context()->replace_trust_store(trust_store));
+  }
+
+  void apply_context(std::shared_ptr<const TlsContext> context) const {
     settings_.context_holder->set_context(std::move(context));
     for (const auto& listed_stream : settings_.threads.streams.list_streams()) {
       post_to_stream(listed_stream,
                      [holder = settings_.context_holder](TlsStream& stream) { stream.reauthenticate_peer(*holder); });
     }
-    return {};
   }
 
   Result<std::unique_ptr<Listener>> listen_at(const Address& address, AcceptCallback on_accepted) override {

@@ -50,6 +50,8 @@ class TlsNetwork : public Network {
   // with kPermissionDenied. Changes nothing on failure.
   virtual Status replace_credentials(const identity::Credentials& credentials,
                                      const identity::TrustStore& trust_store) = 0;
+  // The same with the present credentials, even if they have expired or `trust_store` revokes them.
+  virtual void replace_trust_store(const identity::TrustStore& trust_store) = 0;
 };
 
 // `loop` must outlive `threads`. Fails if `trust_store` does not authenticate `credentials`.

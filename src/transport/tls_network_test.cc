@@ -24,6 +24,40 @@ TEST(TlsNetworkTest, RefusesAClientOfAnUnknownAuthority) {
   EXPECT_TRUE(fixture.accepted.empty());
 }
 
+TEST(TlsNetworkTest, AdmitsAnUnlistedServerOnlyForThePairUpdatesOfItsOperator) {
+  using identity::Role;
+  TlsFixture fixture;
+  const auto other_authority = identity::Credentials::create_authority("other");
+  const auto credentials = fixture.operator_authority.issue_credentials(Role::kServer, "removed");
+  const auto create_store = [&](std::set<identity::Identity> nodes, std::set<std::string> revoked_serial_numbers) {
+    nodes.insert(fixture.server_identity);
+    return *identity::TrustStore::create_store(
+        {{"operator",
+          {Role::kServer},
+          identity::encode_certificates(fixture.operator_authority.get_chain()),
+          revoked_serial_numbers},
+         {"other", {Role::kServer}, identity::encode_certificates(other_authority.get_chain())}},
+        nodes);
+  };
+  const auto former_store =
+      create_store({{Role::kServer, "operator", "removed"}, {Role::kServer, "other", "server"}}, {});
+  fixture.server_network->replace_trust_store(create_store({{Role::kServer, "other", "server"}}, {}));
+  const auto can_connect = [&](const identity::Credentials& client_credentials, Role role) {
+    const auto client = *create_tls_network(fixture.loop, fixture.client_threads, client_credentials, former_store);
+    Endpoint endpoint = fixture.get_endpoint();
+    endpoint.identity.role = role;
+    return fixture.connect_and_wait(*client, endpoint).is_ok();
+  };
+  EXPECT_FALSE(can_connect(credentials, Role::kServer));
+  EXPECT_FALSE(can_connect(other_authority.issue_credentials(Role::kServer, "server"), Role::kPairUpdatePeer));
+  EXPECT_TRUE(can_connect(credentials, Role::kPairUpdatePeer));
+  ASSERT_TRUE(fixture.run_until([&] { return fixture.accepted.size() == 1; }));
+  EXPECT_EQ(fixture.accepted[0]->get_peer(), (identity::Identity{Role::kPairUpdatePeer, "operator", "removed"}));
+  fixture.server_network->replace_trust_store(
+      create_store({}, {identity::get_serial_number(credentials.get_chain().front())}));
+  EXPECT_FALSE(can_connect(credentials, Role::kPairUpdatePeer));
+}
+
 TEST(TlsNetworkTest, TimesOutOnASilentServer) {
   TlsFixture fixture;
   asio::io_context context;

@@ -195,7 +195,7 @@ Status TlsStream::check_peer_trust() const {
                                          context_->get_trust_store().get_revalidation_time(handshake_.chain)) {
     return {};
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto peer, current_context->get_trust_store().authenticate_chain(handshake_.chain));
+  TWINFER_ASSIGN_OR_RETURN(const auto peer, current_context->authenticate_peer(session_.get(), handshake_.chain));
   if (peer != **handshake_.result) {
     return make_error(ErrorCode::kPermissionDenied, "the peer's CA now belongs to {}", peer.organisation);
   }

@@ -1,6 +1,7 @@
 // The versions of what nodes and clients exchange. See docs/reference/formats.md#protocols.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 
@@ -8,9 +9,10 @@ namespace twinfer::wire {
 
 // The framing and the messages in proto/, by the kind of connection.
 enum class Protocol : uint8_t {
-  kClient,  // From a hospital, vendor or monitor.
-  kPeer,    // Between two servers.
-  kDealer,  // From a server to a dealer.
+  kClient,      // From a hospital, vendor or monitor.
+  kPeer,        // Between two servers.
+  kDealer,      // From a server to a dealer.
+  kPairUpdate,  // Between two servers of one operator. See node/pair_update_exchanger.h.
 };
 
 // A connection uses the highest version that both sides support, so a release that keeps `minimum` can be installed
@@ -25,8 +27,10 @@ struct ProtocolVersions {
   VersionRange peer{1, 4};
   VersionRange dealer{1, 2};
 
-  const VersionRange& get_range(Protocol protocol) const {
-    return protocol == Protocol::kClient ? client : protocol == Protocol::kPeer ? peer : dealer;
+  static constexpr VersionRange kPairUpdateRange{1, 1};
+
+  VersionRange get_range(Protocol protocol) const {
+    return std::array{client, peer, dealer, kPairUpdateRange}.at(static_cast<size_t>(protocol));
   }
 };
 

@@ -7,8 +7,6 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr size_t kMaxCachedUpdateBytes = size_t{1} << 20;
-
 // Empty without a directory.
 std::filesystem::path get_cached_update_path() {
   const std::filesystem::path directory = get_cache_directory();
@@ -23,7 +21,8 @@ std::filesystem::path get_cache_directory() {
 }
 
 void PairUpdateCache::apply_cached_update(config::ClusterOwner& cluster_owner) {
-  if (const Result<std::string> update = read_file(get_cached_update_path(), kMaxCachedUpdateBytes); update.is_ok()) {
+  if (const Result<std::string> update = read_file(get_cached_update_path(), config::kMaxPairUpdateBytes);
+      update.is_ok()) {
     std::ignore = cluster_owner.apply_pair_update(*update);
   }
 }
