@@ -12,7 +12,10 @@ operator's command is unchanged. A second directory records that the file existe
 
 **Rejected.** Gossip in the model store's rounds: a copy would follow the next session, and a restarted server would not know whom to ask. Refusing sessions until a holder answers: one surviving pair must serve.
 
-**Still open.** A single pair, or one that reaches no holder, has only its disk.
+**Limit.** A single pair, or one that reaches no holder, has only its disk, and writing before the check does not help. Take two histories with the same writes up to a check. In one the check fails, the disk refuses the record,
+and the server crashes. In the other the server crashes before the outcome. Their disks are equal, with or without a marker, and only the partner knows the difference. So a rule counts both or neither. A generating pair always has a check in progress,
+so counting both stops a pair for good after three ordinary crashes, against the promise of recovery. A higher limit for markers gains nothing: without them, each forgotten failure already costs the partner a crash with a failing disk.
+An empty disk likewise equals a new server's.
 
 **Cost.** Beside an unreachable server of its operator, a pair without dealers starts its first session 1 to 2 s later.
 

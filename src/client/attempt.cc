@@ -111,6 +111,7 @@ Status Attempt::add_output_share(Party party, const wire::OutputShare& header, B
   RingArray& share = output_.shares[get_party_index(party)] = RingArray(element_count);
   std::memcpy(share.data(), payload.data(), payload.size());
   output_.out_of_range_sums[get_party_index(party)] = header.out_of_range_sum();
+  output_.canary_keys[get_party_index(party)] = header.canary_key();
   if (header.has_share_checksum()) {
     output_checksums_[get_party_index(party)] = header.share_checksum();
   }
@@ -126,18 +127,12 @@ Status Attempt::add_output_share(Party party, const wire::OutputShare& header, B
   return {};
 }
 
-model::Digest compute_result_digest(std::span<const int64_t> logits_fixed_point, bool is_out_of_range) {
-  const std::array<uint8_t, 1> bit = {is_out_of_range};
-  return model::compute_digest(
-      {Bytes(reinterpret_cast<const uint8_t*>(logits_fixed_point.data()), logits_fixed_point.size_bytes()), bit});
-}
-
 bool matches_evaluation(const AttemptResult& result, const model::Evaluation& expected) {
   return result.is_out_of_range == expected.is_out_of_range() &&
          (result.is_out_of_range ? result.logits_fixed_point.empty()
                                  : result.logits_fixed_point == expected.logits_fixed_point) &&
          (!result.digest ||
-          result.digest == compute_result_digest(expected.logits_fixed_point, result.is_out_of_range));
+          result.digest == model::compute_result_digest(expected.logits_fixed_point, result.is_out_of_range));
 }
 
 AttemptResult reconstruct_result(const model::ModelVersion& version, const OutputShares& output) {
@@ -145,9 +140,10 @@ AttemptResult reconstruct_result(const model::ModelVersion& version, const Outpu
   std::ranges::transform(output.shares[0], output.shares[1], sum.begin(), std::plus());
   std::vector<int64_t> logits = model::decode_outputs(version.manifest.program, sum);
   const bool is_out_of_range = output.out_of_range_sums[0] != output.out_of_range_sums[1];
-  const model::Digest digest = compute_result_digest(logits, is_out_of_range);
+  const model::Digest digest = model::compute_result_digest(logits, is_out_of_range);
   logits.resize(is_out_of_range ? 0 : logits.size());
-  return {output.bundle_id, std::move(logits), is_out_of_range, digest};
+  return {output.bundle_id, std::move(logits), is_out_of_range, digest,
+          model::compute_result_commitment(output.canary_keys, digest)};
 }
 
 }  // namespace twinfer::client

@@ -8,7 +8,7 @@
 
 #include "client/pair_channel.h"
 #include "client/transfer_budget.h"
-#include "model/digest.h"
+#include "model/canary.h"
 #include "model/evaluator.h"
 #include "model/version.h"
 
@@ -18,11 +18,9 @@ struct AttemptResult {
   BundleId bundle_id;
   std::vector<int64_t> logits_fixed_point;  // Empty with `is_out_of_range`.
   bool is_out_of_range = false;             // See model::Evaluation.
-  std::optional<model::Digest> digest;      // See compute_result_digest(). A gateway's answer has none.
+  std::optional<model::Digest> digest;      // See model::compute_result_digest(). A gateway's answer has none.
+  std::optional<model::Digest> commitment;  // Of `digest`, with the servers' keys. Likewise.
 };
-
-// Covers the logits also of an out-of-range result, so that such a canary still checks a pair.
-model::Digest compute_result_digest(std::span<const int64_t> logits_fixed_point, bool is_out_of_range);
 
 // Whether `result` has the logits and the bit of `expected`.
 bool matches_evaluation(const AttemptResult& result, const model::Evaluation& expected);
@@ -31,6 +29,7 @@ struct OutputShares {
   BundleId bundle_id;
   std::array<RingArray, 2> shares;  // By party.
   std::array<uint64_t, 2> out_of_range_sums{};
+  std::array<std::string, 2> canary_keys;
 };
 
 // Adds the shares, and keeps only one bit of the two out-of-range sums.

@@ -4,7 +4,8 @@
 
 namespace twinfer::client {
 
-CanaryJudge::CanaryJudge(const CanaryBaseline& baseline) {
+CanaryJudge::CanaryJudge(const CanaryBaseline& baseline, const std::optional<model::Digest>& vendor_result)
+    : vendor_result_(vendor_result) {
   for (const PairId pair_id : baseline.pair_ids) {
     results_[pair_id] = {baseline.result};
   }
@@ -19,11 +20,11 @@ std::optional<CanaryBaseline> CanaryJudge::find_baseline() const {
     baseline.result = *results.begin();
     baseline.pair_ids.insert(pair_id);
   }
-  return baseline;
+  return results_.size() == 1 && contradicts_vendor(baseline.result) ? std::nullopt : std::optional(baseline);
 }
 
 bool CanaryJudge::add_result(PairId pair_id, const model::Digest& result) {
-  const bool is_new = !results_.empty() &&
+  const bool is_new = (!results_.empty() || contradicts_vendor(result)) &&
                       std::ranges::none_of(results_, [&](const auto& entry) { return entry.second.contains(result); });
   std::set<model::Digest>& results = results_[pair_id];
   return results.size() < 2 && results.insert(result).second && is_new;
@@ -36,6 +37,9 @@ std::map<PairId, CanaryVerdict> CanaryJudge::judge_pairs(size_t open_canary_coun
     if (results.size() == 1) {
       ++vote_counts[*results.begin()];
     }
+  }
+  if (vendor_result_) {
+    ++vote_counts[*vendor_result_];
   }
   const auto winner = std::ranges::max_element(vote_counts, {}, [](const auto& entry) { return entry.second; });
   size_t second_count = 0;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <random>
 
 namespace twinfer::client {
 namespace {
@@ -16,17 +15,6 @@ constexpr Duration kRetiredVersionIdleTimeout = std::chrono::hours(24);
 constexpr double kMaxDueCanaryCount = 2;
 
 }  // namespace
-
-// A vertical gradient with noise. A wrong bit of F is multiplied by a random mask, so the image matters little.
-Result<RingArray> create_canary_input(const model::Manifest& manifest) {
-  std::vector<float> pixels(model::get_input_shape(manifest).get_element_count());
-  std::minstd_rand generator;  // NOLINT(cert-msc51-cpp): the input must be the same each time.
-  for (size_t index = 0; index < pixels.size(); ++index) {
-    const size_t level = 192 * index / pixels.size() + generator() % 64;
-    pixels[index] = static_cast<float>(level) / 255;
-  }
-  return model::quantize_pixels(manifest, pixels);
-}
 
 CanaryMonitor::CanaryMonitor(EventLoop& loop, Client& client, double fraction, Callback<void(PairId)> on_verdict)
     : loop_(loop),
@@ -239,7 +227,7 @@ void CanaryMonitor::send_extra_canaries(VersionState& state) {
 }
 
 void CanaryMonitor::send_canary(VersionState& state, PairId pair_id) {
-  Result<RingArray> input = create_canary_input(state.version->manifest);
+  Result<RingArray> input = model::create_canary_input(state.version->manifest);
   state.pairs[pair_id] = {.needs_check = false, .has_open_canary = input.is_ok()};
   last_canary_time_ = loop_.get_time();
   if (!input.is_ok()) {
@@ -249,15 +237,17 @@ void CanaryMonitor::send_canary(VersionState& state, PairId pair_id) {
   }
   if (state.baseline_key.empty()) {
     // Another release may quantize the input differently. Before release 0.3.0, a result's digest lacked the
-    // out-of-range bit, and this one the suffix.
+    // out-of-range bit, and this one the suffix. The results of a version with a commitment are compared as
+    // commitments.
+    const std::optional<model::Digest> commitment = model::find_canary_commitment(state.version->manifest, *input);
     const Bytes input_bytes(reinterpret_cast<const uint8_t*>(input->data()), input->size() * sizeof(uint32_t));
     state.baseline_key = fmt::format(
-        "{:02x}",
-        fmt::join(model::compute_digest({state.version->id.bytes, input_bytes, model::view_as_bytes("logits and bit")}),
-                  ""));
+        "{:02x}", fmt::join(model::compute_digest({state.version->id.bytes, input_bytes,
+                                                   model::view_as_bytes(commitment ? "commitment" : "logits and bit")}),
+                            ""));
     CanaryBaseline& baseline = restored_baselines_[state.baseline_key];
     std::erase_if(baseline.pair_ids, [this](PairId id) { return verdicts_.contains(id); });
-    state.judge = CanaryJudge(baseline);
+    state.judge = CanaryJudge(baseline, commitment);
     state.has_restored_baseline = !baseline.pair_ids.empty();
     restored_baselines_.erase(state.baseline_key);
   }
@@ -284,7 +274,9 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
       pair.is_denied = true;
       client_.deny_waiting_requests(response.version_id, pair_id, response.result.get_error());
     }
-  } else if (state.judge.add_result(pair_id, response.result->digest.value_or(model::Digest{}))) {
+  } else if (state.judge.add_result(
+                 pair_id, (state.judge.has_vendor_result() ? response.result->commitment : response.result->digest)
+                              .value_or(model::Digest{}))) {
     extra_canary_budget_ = kMaxExtraCanaryCount;
     send_extra_canaries(state);
   }

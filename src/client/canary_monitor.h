@@ -25,9 +25,6 @@ struct PairVerdict {
 // By a digest of the version id and the canary's input, in hexadecimal.
 using CanaryBaselines = std::map<std::string, CanaryBaseline>;
 
-// The fixed input of a version.
-Result<RingArray> create_canary_input(const model::Manifest& manifest);
-
 // Used on the client's event loop.
 class CanaryMonitor {
  public:

@@ -273,6 +273,37 @@ TEST(CanaryMonitorTest, ADeniedFirstCanaryIsRepeatedWhileAnotherPairAwaitsItsCom
   EXPECT_EQ(fleet.failed_count, 0);
 }
 
+TEST(CanaryMonitorTest, TheVendorsCommitmentFindsAPairThatIsWrongFromItsFirstCanary) {
+  model::CompiledModel compiled = model::testing::build_tiny_model(1);
+  ASSERT_TRUE(model::evaluate_canary(compiled).is_ok());
+  const std::map<uint32_t, CanaryVerdict> expected_verdicts = {{1, CanaryVerdict::kMismatch},
+                                                               {2, CanaryVerdict::kDropped}};
+  for (const auto& [pair_count, verdict] : expected_verdicts) {
+    CanaryFleet intact_fleet(pair_count, 1, compiled);
+    EXPECT_EQ(intact_fleet.run_scans(100), 0);
+    EXPECT_THAT(intact_fleet.get_verdicts(), IsEmpty());
+
+    CanaryFleet fleet(pair_count, 1, compiled);
+    fleet.corrupt_pair(0);
+    fleet.run_scans(1);
+    EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, verdict)));
+    EXPECT_EQ(fleet.run_scans(20), 0);
+  }
+}
+
+TEST(CanaryMonitorTest, AWrongCommitmentStopsNeitherTwoPairsNorAClientWithAnotherInput) {
+  model::CompiledModel compiled = model::testing::build_tiny_model(1);
+  ASSERT_TRUE(model::evaluate_canary(compiled).is_ok());
+  ++compiled.validation.canary_digest->front();
+  for (const uint32_t pair_count : {2, 1}) {
+    compiled.manifest.canary_input_checksum += pair_count == 1 ? 1 : 0;
+    CanaryFleet fleet(pair_count, 1, compiled);
+    EXPECT_EQ(fleet.run_scans(100), 0);
+    EXPECT_THAT(fleet.get_verdicts(), IsEmpty());
+    EXPECT_EQ(fleet.failed_count, 0);
+  }
+}
+
 // A verdict of which no copy is left cannot be recovered.
 TEST(CanaryMonitorTest, DISABLED_ARestoreReadmitsNoPairWithAnIntermittentFault) {
   CanaryFleet fleet(3);
@@ -297,7 +328,7 @@ TEST(CanaryMonitorTest, AnOutOfRangeCanaryStillChecksTheLogits) {
   const model::TensorIndex features = builder.add_convolution(0, 4, model::testing::make_window(3));
   const model::TensorIndex logits = builder.add_fully_connected(builder.add_requantize(features, 10, /*minimum=*/1), 3);
   CanaryFleet fleet(3, 1, std::move(builder).build_model("tiny", {logits}));
-  const RingArray canary = *create_canary_input(fleet.models[0].version->manifest);
+  const RingArray canary = *model::create_canary_input(fleet.models[0].version->manifest);
   ASSERT_TRUE(fleet.models[0].evaluator.evaluate_with_clamp_count(canary)->is_out_of_range());
   EXPECT_EQ(fleet.run_scans(20), 0);
   EXPECT_THAT(fleet.get_verdicts(), IsEmpty());
@@ -309,7 +340,7 @@ TEST(CanaryMonitorTest, AnOutOfRangeCanaryStillChecksTheLogits) {
 TEST(CanaryMonitorTest, ABaselineWithoutTheBitCondemnsNoPair) {
   CanaryFleet fleet(2);
   const testing::FakeModel& fake = fleet.models[0];
-  const RingArray canary = *create_canary_input(fake.version->manifest);
+  const RingArray canary = *model::create_canary_input(fake.version->manifest);
   const Logits logits = *fake.evaluator.evaluate_scan(canary);
   // As release 0.2.1 computed them.
   const model::Digest key =
@@ -386,7 +417,7 @@ std::vector<std::string> record_client_messages(uint64_t seed, int64_t patient_e
                                      message.header, model::view_as_text(message.payload)));
     }
   });
-  const RingArray canary = *create_canary_input(fleet.models[0].version->manifest);
+  const RingArray canary = *model::create_canary_input(fleet.models[0].version->manifest);
   for (size_t index = 0; index < fleet.pairs.size(); ++index) {
     fleet.pairs[index].edit_logits = [&, index](const std::vector<uint32_t>& input, Logits& logits) {
       const int64_t canary_error = corrupts_canaries && index <= 1 ? index + 1 : 0;

@@ -23,7 +23,7 @@ struct BundleRequest {
   std::shared_ptr<const std::string> version_description;
   std::shared_ptr<const protocol::Plan> plan;
   WeightMaskId weight_mask_id;
-  Seed weight_mask_seed;
+  StoredSeed weight_mask_seed;
   protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
   // The dealer may spread the delivery over the longer duration of the two requests.
   Duration pacing_duration{};

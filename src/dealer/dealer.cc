@@ -26,6 +26,10 @@ constexpr size_t kExtraQueuedChunkCount = 2;
 
 void send_heartbeat_response(transport::Connection& connection, const config::DealerConfig& config) {
   wire::DealerResponse response;
+  if (config.supply_limit_bundles_per_s > 0) {
+    const double interval_s = static_cast<double>(config.node.cluster.pairs.size()) / config.supply_limit_bundles_per_s;
+    response.set_supply_interval_ms(static_cast<uint32_t>(std::min<double>(1e3 * interval_s, UINT32_MAX)));
+  }
   response.set_memory_limit_bytes(config.node.memory_limit_bytes);
   *response.mutable_heartbeat() = get_own_evaluation();
   connection.send_message(response);
@@ -325,7 +329,7 @@ void Dealer::start_job(Job& job, std::shared_ptr<const protocol::Plan> plan) {
       leader_order.is_weight_mask_shared ? protocol::WeightUse::kRepeated : protocol::WeightUse::kOnce,
       leader_order.plan_digest};
   job.generation->plan = std::move(plan);
-  job.generation->seeds = derive_bundle_seeds(leader_order, follower_order, random_);
+  std::ranges::copy(derive_bundle_seeds(leader_order, follower_order, random_), job.generation->seeds.begin());
   for (const Party party : {Party::kLeader, Party::kFollower}) {
     const Seed& seed = job.generation->seeds[get_party_index(party)];
     wire::DealerResponse response;

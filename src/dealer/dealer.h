@@ -63,7 +63,7 @@ class Dealer {
   // The part of a job that worker tasks own, one task at a time.
   struct Generation {
     MaterialKey key;
-    std::array<Seed, 2> seeds;
+    std::array<StoredSeed, 2> seeds;
     std::shared_ptr<const protocol::Plan> plan;
     std::optional<protocol::BundleGenerator> generator;
     uint64_t chunk_checksum = 0;  // Of the latest chunk.

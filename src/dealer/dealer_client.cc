@@ -104,6 +104,16 @@ std::vector<DealerInfo> DealerClient::list_replacement_dealers(const protocol::P
   return dealers;
 }
 
+Duration DealerClient::get_supply_interval() const {
+  std::optional<Duration> interval;
+  for (const auto& [name, link] : links_) {
+    if (link->is_usable()) {
+      interval = std::min(link->supply_interval, interval.value_or(Duration::max()));
+    }
+  }
+  return interval.value_or(Duration::zero());
+}
+
 bool DealerClient::exceeds_memory_limits(const protocol::Plan& plan) const {
   bool has_available_dealer = false;
   for (const auto& preferred_links : preferences_) {
@@ -292,6 +302,7 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
   }
   if (response.has_heartbeat()) {
     link.memory_limit_bytes = response.memory_limit_bytes();
+    link.supply_interval = std::chrono::milliseconds(response.supply_interval_ms());
     return {};
   }
   if (response.is_progress_report()) {

@@ -39,6 +39,9 @@ class DealerClient {
 
   // True if there is an available dealer, and each has reported a memory limit that is too low for `plan`.
   bool exceeds_memory_limits(const protocol::Plan& plan) const;
+  // The shortest time between this pair's bundles that a usable dealer's supply limit allows. Zero without such a
+  // dealer.
+  Duration get_supply_interval() const;
 
   // These mean what their namesakes in supply/bundle_source.h do.
   std::vector<DealerInfo> get_dealers() const;
@@ -60,6 +63,7 @@ class DealerClient {
     TimePoint disconnection_time;  // The last one, or the creation of the link.
     TimePoint revocation_time;
     size_t memory_limit_bytes = 0;  // 0 if the dealer reports none.
+    Duration supply_interval{};
     Lifetime lifetime;
 
     bool is_usable() const { return connection != nullptr && heartbeat.is_peer_verified(); }

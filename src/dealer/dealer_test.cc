@@ -160,8 +160,8 @@ TEST_F(DealerTest, RepeatedOrderGivesAnUnrelatedBundle) {
   const BundleRequest request = create_request();
   const Halves first = fetch_halves(0, request);
   const Halves second = fetch_halves(0, request);
-  EXPECT_NE((*first[0])->seed.bytes, (*second[0])->seed.bytes);
-  EXPECT_NE((*first[1])->seed.bytes, (*second[1])->seed.bytes);
+  EXPECT_NE((*first[0])->seed.get_seed().bytes, (*second[0])->seed.get_seed().bytes);
+  EXPECT_NE((*first[1])->seed.get_seed().bytes, (*second[1])->seed.get_seed().bytes);
 }
 
 TEST_F(DealerTest, OrdersOfDifferentPairsDoNotMatch) {

@@ -16,7 +16,7 @@ namespace twinfer::dealer {
 
 struct MaterialKey {
   ModelVersionId version_id;
-  std::array<Seed, 2> weight_mask_seeds;  // By party.
+  std::array<StoredSeed, 2> weight_mask_seeds;  // By party.
   protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
   std::string plan_digest;  // That the servers derived.
 };

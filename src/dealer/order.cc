@@ -10,7 +10,8 @@ wire::BundleOrder serialize_order(const BundleRequest& request, RandomSource& ra
   message.set_session_id(request.session_id.to_bytes());
   message.set_version_id(request.version_id.to_bytes());
   message.set_weight_mask_id(request.weight_mask_id.to_bytes());
-  message.set_weight_mask_seed(request.weight_mask_seed.bytes.data(), request.weight_mask_seed.bytes.size());
+  const Seed& mask_seed = request.weight_mask_seed;
+  message.set_weight_mask_seed(mask_seed.bytes.data(), mask_seed.bytes.size());
   message.set_is_weight_mask_shared(request.weight_mask_use == protocol::WeightUse::kRepeated);
   message.set_pacing_duration_ms(static_cast<uint32_t>(request.pacing_duration / std::chrono::milliseconds(1)));
   message.set_plan_digest(request.plan->digest.data(), request.plan->digest.size());

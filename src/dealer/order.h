@@ -15,7 +15,7 @@ struct Order {
   SessionId session_id;
   ModelVersionId version_id;
   WeightMaskId weight_mask_id;
-  Seed weight_mask_seed;
+  StoredSeed weight_mask_seed;
   bool is_weight_mask_shared = false;
   Seed nonce;
   Duration pacing_duration{};

@@ -1,5 +1,9 @@
 #include "lattice/triple_scheme.h"
 
+#include "lattice/short_fractions/fourier_kernels.h"
+#include "lattice/transform_tables.h"
+#include "ring/elementwise.h"
+
 #include "lattice/digest_sum.h"
 #include "lattice/short_fractions/short_polynomials.h"
 
@@ -43,7 +47,24 @@ size_t count_bundle_bytes(const Layout& layout, size_t message_bytes) {
   return byte_count;
 }
 
+uint64_t compute_scheme_checksum(const TripleScheme& scheme) {
+  using ring::compute_array_checksum;
+  const Layout& layout = scheme.layout;
+  uint64_t checksum = compute_array_checksum(layout.layers) + compute_array_checksum(layout.openings) +
+                      compute_array_checksum(layout.products) + compute_array_checksum(layout.panels) +
+                      compute_array_checksum(scheme.mask_schedule.steps) +
+                      compute_array_checksum(scheme.bundle_schedule.steps) + compute_root_checksum();
+  for (size_t prime_index = 0; prime_index < kPrimes.size(); ++prime_index) {
+    checksum += compute_array_checksum(std::span(&get_twiddle_factors(prime_index), 1));
+  }
+  return checksum;
+}
+
 }  // namespace
+
+void TripleScheme::check_memory() const {
+  check_memory_integrity(compute_scheme_checksum(*this) == checksum, "a table of the triple generator");
+}
 
 Result<std::shared_ptr<const TripleScheme>> create_triple_scheme(const Parameters& parameters,
                                                                  std::vector<Layer> layers,
@@ -59,6 +80,7 @@ Result<std::shared_ptr<const TripleScheme>> create_triple_scheme(const Parameter
   scheme.cost = {scheme.mask_schedule.count_message_bytes(), scheme.bundle_schedule.count_message_bytes(),
                  count_mask_bytes(scheme.layout),
                  count_bundle_bytes(scheme.layout, scheme.bundle_schedule.count_message_bytes())};
+  scheme.checksum = compute_scheme_checksum(scheme);
   return std::make_shared<const TripleScheme>(std::move(scheme));
 }
 

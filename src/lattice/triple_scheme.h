@@ -45,6 +45,10 @@ struct TripleScheme {
   Schedule mask_schedule;
   Schedule bundle_schedule;
   Cost cost;
+  uint64_t checksum = 0;
+
+  // Aborts the process if the layout, the steps or the transforms' tables have changed since the creation.
+  void check_memory() const;
 };
 
 // See create_layout(). Also fails once the two schedules exceed `max_schedule_bytes`.

@@ -17,6 +17,15 @@ Digest compute_digest(std::span<const Bytes> parts) {
   return digest;
 }
 
+std::optional<Digest> parse_digest(std::string_view bytes) {
+  Digest digest{};
+  if (bytes.size() != digest.size()) {
+    return std::nullopt;
+  }
+  std::ranges::copy(bytes, digest.begin());
+  return digest;
+}
+
 Seed compute_seed(std::initializer_list<Bytes> parts) {
   Digest digest = compute_digest(parts);
   Seed seed;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -18,6 +19,9 @@ Digest compute_digest(std::span<const Bytes> parts);
 inline Digest compute_digest(std::initializer_list<Bytes> parts) {
   return compute_digest(std::span(parts.begin(), parts.size()));
 }
+
+// Empty unless `bytes` has the size of a digest.
+std::optional<Digest> parse_digest(std::string_view bytes);
 
 // The first 128 bits of that digest, as a PRG key.
 Seed compute_seed(std::initializer_list<Bytes> parts);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/program.h"
+#include "ring/elementwise.h"
 #include "ring/range.h"
 
 namespace twinfer::model {
@@ -57,6 +58,10 @@ class GatherMap {
 
   // A range that contains the input elements that the output's `elements` read. Its cost is the number of offsets.
   ring::Range bound_input_elements(ring::Range elements) const;
+
+  uint64_t compute_checksum() const {
+    return ring::compute_total_checksum(axes_) + ring::compute_array_checksum(last_axis_);
+  }
 
  private:
   struct LastAxisEntry {

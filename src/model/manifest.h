@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "imaging/eligibility.h"
 #include "imaging/preprocessing.h"
+#include "model/digest.h"
 #include "model/program.h"
 #include "model/score_function.h"
 
@@ -91,6 +92,9 @@ struct Manifest {
   std::string vendor;
   std::string intended_use;
   std::string compiler_release;  // Empty up to release 0.3.0.
+  // See canary.h. Only a version's manifest has the commitment, and none has either up to release 0.3.0.
+  uint64_t canary_input_checksum = 0;
+  std::optional<Digest> canary_commitment;
   // Not stored: see has_miscompiled_map(). A prediction then has no heat maps and no masks.
   bool withholds_maps = false;
 };
@@ -99,6 +103,7 @@ struct Manifest {
 struct ValidationRecord {
   uint32_t calibration_image_count = 0;     // Of distinct images.
   uint32_t expected_score_image_count = 0;  // On which the model has reproduced --expected-scores.
+  std::optional<Digest> canary_digest;      // As secret as the weights.
 };
 
 // The vendor's secret. The parameters are 32-bit two's complement integers.

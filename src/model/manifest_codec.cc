@@ -180,6 +180,10 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
   message.set_vendor(manifest.vendor);
   message.set_intended_use(manifest.intended_use);
   message.set_compiler_release(manifest.compiler_release);
+  message.set_canary_input_checksum(manifest.canary_input_checksum);
+  if (const std::optional<Digest>& commitment = manifest.canary_commitment) {
+    message.set_canary_commitment(commitment->data(), commitment->size());
+  }
   return message;
 }
 
@@ -189,6 +193,8 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
                     .vendor = message.vendor(),
                     .intended_use = message.intended_use(),
                     .compiler_release = message.compiler_release(),
+                    .canary_input_checksum = message.canary_input_checksum(),
+                    .canary_commitment = parse_digest(message.canary_commitment()),
                     .withholds_maps = has_miscompiled_map(message)};
   for (const double threshold : message.thresholds()) {
     manifest.thresholds.push_back(std::isnan(threshold) ? std::nullopt : std::optional(threshold));

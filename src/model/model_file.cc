@@ -18,6 +18,9 @@ std::string encode_model_header(const CompiledModel& model) {
   *message.mutable_manifest() = encode_manifest(model.manifest);
   message.mutable_validation()->set_calibration_image_count(model.validation.calibration_image_count);
   message.mutable_validation()->set_expected_score_image_count(model.validation.expected_score_image_count);
+  if (const std::optional<Digest>& digest = model.validation.canary_digest) {
+    message.mutable_validation()->set_canary_digest(digest->data(), digest->size());
+  }
   return encode_header(kModelFormat, message.SerializeAsString());
 }
 
@@ -51,7 +54,8 @@ Result<CompiledModel> parse_model(Bytes file) {
                               ? parse_strictly(container.header, *message.mutable_manifest())
                               : parse_strictly(container.header, message));
   CompiledModel model{.validation = {message.validation().calibration_image_count(),
-                                     message.validation().expected_score_image_count()}};
+                                     message.validation().expected_score_image_count(),
+                                     parse_digest(message.validation().canary_digest())}};
   TWINFER_ASSIGN_OR_RETURN(model.manifest, decode_manifest(message.manifest()));
   const Bytes parameter_bytes = container.body.first(container.body.size() - sizeof(Digest));
   TWINFER_ASSIGN_OR_RETURN(model.parameters, parse_parameters(model.manifest.program, parameter_bytes));

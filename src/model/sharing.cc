@@ -78,7 +78,12 @@ Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const 
                  leader.parameters[index], follower.parameters[index]);
   }
   const std::array digests = {compute_digest(list_body_parts(leader)), compute_digest(list_body_parts(follower))};
-  TWINFER_ASSIGN_OR_RETURN(leader.version, create_version(model.manifest, digests));
+  Manifest manifest = model.manifest;
+  if (const std::optional<Digest>& digest = model.validation.canary_digest) {
+    manifest.canary_commitment =
+        compute_result_commitment({derive_canary_key(leader.salt), derive_canary_key(follower.salt)}, *digest);
+  }
+  TWINFER_ASSIGN_OR_RETURN(leader.version, create_version(manifest, digests));
   follower.version = leader.version;
   return std::array{std::move(leader), std::move(follower)};
 }

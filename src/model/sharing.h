@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/random.h"
+#include "model/canary.h"
 #include "model/version.h"
 
 namespace twinfer::model {
@@ -17,6 +18,9 @@ struct ModelShare {
   // Secret and stored only with this share, so that the public digest cannot confirm a guess of the weights.
   Seed salt;
   Parameters parameters;
+
+  // Empty if the version has no canary commitment.
+  std::string get_canary_key() const { return version->manifest.canary_commitment ? derive_canary_key(salt) : ""; }
 };
 
 // Both shares, by party. The shares and the version id are a function of the model and the secret `seed`, so a vendor

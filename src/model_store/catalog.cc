@@ -25,7 +25,7 @@ Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare
                                                                const PlanLimits& limits) {
   TWINFER_ASSIGN_OR_RETURN(const StoredModel planned, plan_version(share.version, mode, limits));
   auto party_model = std::make_shared<const protocol::PartyModel>(planned.plan, std::move(share.parameters));
-  return std::make_shared<const ServedModel>(ServedModel{planned, std::move(party_model)});
+  return std::make_shared<const ServedModel>(ServedModel{planned, std::move(party_model), share.get_canary_key()});
 }
 
 std::shared_ptr<const StoredModel> create_stored_model(const StoredModel& planned,

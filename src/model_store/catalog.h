@@ -50,6 +50,7 @@ struct StoredModel {
 // A version with its weights in memory. A holder keeps it alive after retirement.
 struct ServedModel : StoredModel {
   std::shared_ptr<const protocol::PartyModel> party_model;
+  std::string canary_key;  // See model/canary.h.
 };
 
 struct PlanLimits {

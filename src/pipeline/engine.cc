@@ -138,7 +138,13 @@ class Engine::State {
     runner_.cancel_tasks();
     if (flow.job) {
       jobs_.finish_job(flow, failure_);
-    } else if (failure_hook_) {
+    } else {
+      post_failure_hook();
+    }
+  }
+
+  void post_failure_hook() {
+    if (failure_hook_) {
       loop_.post(lifetime_.bind_callback(
           [hook = std::exchange(failure_hook_, nullptr), failure = failure_.get_error()]() mutable { hook(failure); }));
     }
@@ -170,12 +176,6 @@ class Engine::State {
       return;
     }
     batch.output_checksum += ring::compute_array_checksum(batch.output_shares[id.scan_index]);
-    if (batch.incomplete_scan_count == 1 &&
-        ring::compute_total_checksum(batch.output_shares) != batch.output_checksum) {
-      fail_flow(flow,
-                make_error(ErrorCode::kUnavailable, "an output share has changed in memory, which may be faulty"));
-      return;
-    }
     destroy_on_worker(std::move(flow.evaluation));
     update_phase_clock(flow, loop_.get_time());
     if (phase_hook_) {
@@ -183,10 +183,17 @@ class Engine::State {
     }
     flow.phase_clock.reset();
     if (--batch.incomplete_scan_count == 0) {
-      loop_.post(lifetime_.bind_callback(
-          [on_complete = std::move(batch.on_complete), shares = std::move(batch.output_shares)]() mutable {
-            on_complete(std::move(shares));
-          }));
+      loop_.post(lifetime_.bind_callback([this, on_complete = std::move(batch.on_complete),
+                                          shares = std::move(batch.output_shares),
+                                          checksum = batch.output_checksum]() mutable {
+        if (ring::compute_total_checksum(shares) == checksum) {
+          on_complete(std::move(shares));
+          return;
+        }
+        failure_ = make_error(ErrorCode::kUnavailable, "an output share has changed in memory, which may be faulty");
+        runner_.cancel_tasks();
+        post_failure_hook();
+      }));
       erase_batch(id.batch);
     }
   }

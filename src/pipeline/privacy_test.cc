@@ -132,7 +132,8 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
       const ScanInput& input = scan.inputs[GetParam()];
       const auto* share = reinterpret_cast<const uint8_t*>(input.input_share.data());
       received_payloads_.emplace_back(share, share + input.input_share.size() * sizeof(uint32_t));
-      received_payloads_.emplace_back(input.bundle.seed.bytes.begin(), input.bundle.seed.bytes.end());
+      received_payloads_.emplace_back(input.bundle.seed.get_seed().bytes.begin(),
+                                      input.bundle.seed.get_seed().bytes.end());
       for (const Buffer& chunk : input.bundle.chunks) {
         received_payloads_.emplace_back(chunk.begin(), chunk.end());
       }

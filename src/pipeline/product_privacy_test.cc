@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "model/testing/test_models.h"
+#include "model/testing/wide_models.h"
 #include "pipeline/testing/engine_pair.h"
 #include "pipeline/testing/uniformity.h"
 
@@ -26,11 +27,16 @@ model::CompiledModel build_constant_products() {
   return model;
 }
 
-class ProductPrivacyTest : public ::testing::TestWithParam<protocol::Mode> {};
+// The same for one Product of `kind`, in a ring of 38 bits.
+model::CompiledModel build_wide_constant_product(Kind kind) {
+  model::testing::ModelBuilder builder(/*seed=*/1, {2, 2, 1});
+  const model::TensorIndex factor = builder.add_constant({3, 20, 20}, /*is_per_element=*/true);
+  const model::TensorIndex output = builder.add_requantize(builder.add_product(kind, {factor, factor}), 8);
+  return model::testing::widen_rings(std::move(builder).build_model("product", {output}), 38, /*seed=*/1);
+}
 
-TEST_P(ProductPrivacyTest, FactorsLeaveOnlyUnderFreshMasks) {
-  const model::CompiledModel model = build_constant_products();
-  EnginePair pair(model, {.mode = GetParam()});
+void expect_fresh_masks(const model::CompiledModel& model, protocol::Mode mode, size_t min_message_count) {
+  EnginePair pair(model, {.mode = mode});
   const WeightMask mask = pair.announce_weight_mask();
   pair.open_weight_mask(mask);
   ASSERT_TRUE(pair.run_until_idle());
@@ -45,11 +51,23 @@ TEST_P(ProductPrivacyTest, FactorsLeaveOnlyUnderFreshMasks) {
   pair.submit_batch(pair.generate_scans(mask, 4));
   ASSERT_TRUE(pair.run_until_idle());
   pair.expect_exact_outputs();
-  EXPECT_GE(messages.size(), 2 * 4 * 5);
+  EXPECT_GE(messages.size(), min_message_count);
   for (const Buffer& message : messages) {
     EXPECT_TRUE(is_uniform(split_planes(message, 1)));
   }
   EXPECT_EQ(count_repeated_pieces({messages.begin(), messages.end()}), 0);
+}
+
+class ProductPrivacyTest : public ::testing::TestWithParam<protocol::Mode> {};
+
+TEST_P(ProductPrivacyTest, FactorsLeaveOnlyUnderFreshMasks) {
+  expect_fresh_masks(build_constant_products(), GetParam(), 2 * 4 * 5);
+}
+
+TEST_P(ProductPrivacyTest, FactorsOfMatricesAndOfWideRingsLeaveOnlyUnderFreshMasks) {
+  for (const Kind kind : {Kind::kMatrix, Kind::kBroadcast}) {
+    expect_fresh_masks(build_wide_constant_product(kind), GetParam(), 2 * 4 * 2);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(BothModes, ProductPrivacyTest,

@@ -43,6 +43,8 @@ template std::shared_ptr<const ring::Convolution> DealerWeightMask::load_layer(s
 template std::shared_ptr<const ring::WideConvolution> DealerWeightMask::load_layer(size_t) const;
 
 bool DealerWeightMask::has_intact_layers() const {
+  leader_prg_.check_key();
+  follower_prg_.check_key();
   return std::ranges::all_of(layers_, [](const Layer& layer) {
     return std::apply([](const auto&... weights) { return ((!weights || weights->has_intact_weights()) && ...); },
                       layer.weights);
@@ -85,6 +87,11 @@ Buffer BundleGenerator::generate_next_chunk() {
     for (const BufferIndex buffer : action.buffers) {
       state_->dealer.tensors.finish_uses(buffer, 1);
     }
+  }
+  if (!has_next_chunk()) {
+    state_->dealer.seeded_prg.check_key();
+    state_->dealer.corrected_prg.check_key();
+    check_plan_memory_integrity(*state_->plan);
   }
   return chunk;
 }

@@ -10,7 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "base/random.h"
+#include "base/stored_seed.h"
 #include "protocol/material.h"
 #include "protocol/plan.h"
 #include "ring/convolution.h"
@@ -20,7 +20,7 @@ namespace twinfer::protocol {
 
 // One party's half. Move-only.
 struct BundleHalf {
-  Seed seed;
+  StoredSeed seed;
   Role role = kRole0;
   std::vector<Buffer> chunks;                 // Of the sizes Plan::chunk_byte_counts[role].
   std::shared_ptr<ChunkChecksums> checksums;  // Of all `chunks`. Null if they are not checked.

@@ -6,6 +6,7 @@
 
 #include "protocol/bundle.h"
 #include "protocol/plan.h"
+#include "protocol/plan_checksum.h"
 #include "protocol/range_sum.h"
 #include "protocol/tensor_store.h"
 #include "protocol/weights.h"
@@ -39,7 +40,7 @@ struct PartyState {
 
 struct StageAction {
   std::vector<BufferIndex> buffers;  // Each unit is one use of each buffer.
-  std::function<void(PartyState&, ring::Range units, Bytes received, MutableBytes message)> run;
+  PlanFunction<void(PartyState&, ring::Range units, Bytes received, MutableBytes message)> run;
 };
 
 struct DealerState {
@@ -55,7 +56,7 @@ struct DealerState {
 struct DealerAction {
   std::vector<BufferIndex> buffers;
   size_t chunk_byte_count = 0;  // 0 if the action produces no chunk.
-  std::function<void(DealerState&, MutableBytes chunk)> run;
+  PlanFunction<void(DealerState&, MutableBytes chunk)> run;
 };
 
 struct Layout {
@@ -67,6 +68,8 @@ struct Layout {
 
   std::vector<BufferDeclaration> dealer_buffers;
   std::vector<DealerAction> dealer_actions;  // In the order of execution.
+
+  std::vector<TableChecksum> table_checksums;
 };
 
 }  // namespace twinfer::protocol

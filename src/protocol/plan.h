@@ -112,6 +112,7 @@ struct Plan {
 
   // Covers the stages, the bundle's layout and a seeded block of each gate. Nodes compare it before they use the plan.
   model::Digest digest{};
+  uint64_t checksum = 0;  // See plan_checksum.h.
 
   // Upper bounds on memory, for admission.
   size_t memory_bytes = 0;       // Of the plan itself.

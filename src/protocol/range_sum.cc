@@ -82,6 +82,7 @@ void RangeSum::add_planes(uint32_t gate_index, ring::Range blocks, size_t elemen
 }
 
 void RangeSum::write_words(std::span<uint32_t, kRangeSumWordCount> words) {
+  prg_.check_key();
   const uint64_t sum = sum_;
   words[0] = static_cast<uint32_t>(sum);
   words[1] = static_cast<uint32_t>(sum >> 32);

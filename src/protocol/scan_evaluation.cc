@@ -52,6 +52,7 @@ void ScanEvaluation::run_stage(StageIndex stage_index, ring::Range units, Bytes 
 
 RingArray ScanEvaluation::get_output_share() const {
   const Plan& plan = state_->model->get_plan();
+  state_->party.prg.check_key();
   RingArray share(model::get_output_element_count(plan.program) + kRangeSumWordCount);
   uint32_t* position = share.begin();
   for (size_t index = 0; index < plan.program.outputs.size(); ++index) {

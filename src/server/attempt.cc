@@ -81,7 +81,8 @@ void Attempt::send_failure(const Error& error) {
   send_update(std::move(update), server_.metrics.failed_attempts);
 }
 
-void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact) {
+void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, const std::string& canary_key,
+                          bool is_output_intact) {
   TWINFER_CHECK(acceptance_time_.has_value());
   if (!is_input_intact_ || !is_output_intact) {
     const Error error =
@@ -104,6 +105,7 @@ void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, boo
   update.mutable_output()->set_share_checksum(ring::compute_checksum(words) + range_sum);
   update.mutable_output()->set_version_id(request_.version_id.to_bytes());
   update.mutable_output()->set_bundle_id(bundle_id.to_bytes());
+  update.mutable_output()->set_canary_key(canary_key);
   const Bytes bytes(reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes());
   send_update(std::move(update), server_.metrics.succeeded_attempts, Buffer::copy_from(bytes));
 }

@@ -76,7 +76,8 @@ class Attempt {
   // that the partner still starts runs on public values instead.
   void abort_attempt(const Error& error);
   // Sends a failure instead unless `is_output_intact` and the input share had its checksum.
-  void send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact);
+  void send_output(BundleId bundle_id, const RingArray& output_share, const std::string& canary_key,
+                   bool is_output_intact);
 
  private:
   void send_failure(const Error& error);

@@ -84,21 +84,27 @@ class ClientService::Responder final : public AttemptClient {
   const std::string& get_hospital_name() const { return hospital_name_; }
 
   void send_update(const wire::AttemptUpdate& update, Buffer payload) override {
-    if (Client* client = find_client()) {
-      wire::ClientResponse response;
-      *response.mutable_update() = update;
-      const size_t payload_bytes = payload.size();
+    wire::ClientResponse response;
+    *response.mutable_update() = update;
+    if (update.has_output()) {
+      // It outlives this responder.
+      auto send_output = [&service = service_, client_id = client_id_, response = std::move(response),
+                          payload = std::move(payload), reservation = std::move(output_reservation_)]() mutable {
+        if (const auto entry = service.clients_.find(client_id); entry != service.clients_.end()) {
+          Client& client = entry->second;
+          const size_t payload_bytes = payload.size();
+          client.connection->send_message(response, std::move(payload));
+          client.queued_outputs.push_back(
+              {client.connection->get_sent_byte_count(), payload_bytes, std::move(reservation)});
+        }
+      };
+      service_.usage_.count_attempt(hospital_name_, model_name_, version_id_, attempt_id_,
+                                    service_.lifetime_.bind_callback(std::move(send_output)));
+    } else if (Client* client = find_client()) {
       client->connection->send_message(response, std::move(payload));
-      if (update.has_output()) {
-        client->queued_outputs.push_back(
-            {client->connection->get_sent_byte_count(), payload_bytes, std::move(output_reservation_)});
-      }
     }
     if (update.has_accepted()) {
       service_.offer_allocator_.record_admission(version_id_, hospital_name_, service_.server_.loop.get_time());
-    }
-    if (update.has_output()) {
-      service_.usage_.count_attempt(hospital_name_, model_name_, version_id_, attempt_id_);
     }
   }
   bool is_abandoned() const override {
@@ -286,8 +292,9 @@ void ClientService::close_slow_readers() {
 }
 
 bool ClientService::has_unsent_messages() const {
-  return std::ranges::any_of(clients_,
-                             [](const auto& entry) { return entry.second.connection->get_queued_byte_count() > 0; });
+  return usage_.has_waiting_outputs() || std::ranges::any_of(clients_, [](const auto& entry) {
+           return entry.second.connection->get_queued_byte_count() > 0;
+         });
 }
 
 Status ClientService::handle_message(uint64_t client_id, const transport::Message& message) {
@@ -574,7 +581,8 @@ void ClientService::broadcast_load() {
   close_stalled_transfers();
   answer_usage_flushes();
   const wire::LoadReport report = callbacks_.report_load();
-  if (supply_monitor_.update_versions(server_.catalog, report, callbacks_.get_supply_state, server_.loop.get_time())) {
+  if (supply_monitor_.update_versions(server_.catalog, report, callbacks_.get_supply_state,
+                                      server_.dealer_client.get_supply_interval(), server_.loop.get_time())) {
     for (const auto& [client_id, client] : clients_) {
       send_servable_versions(client);
     }

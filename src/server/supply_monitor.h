@@ -1,7 +1,8 @@
 // Decides which model versions a ready server can serve. A follower can serve every stored version. For a leader:
 //
 // - A loaded version needs supply: its pool held a bundle within kSupplyTimeout. Overload empties a pool more briefly.
-//   That time does not run while the pair is working toward the next bundle.
+//   That time does not run while the pair is working toward the next bundle. It grows by the interval that the
+//   dealers' supply limits impose, unless no scan could wait that long.
 // - Another stored version gets its bundles on demand. It counts if a loaded one has supply, or if none is loaded or
 //   active, unless it exceeds the dealers' memory.
 #pragma once
@@ -22,17 +23,19 @@ struct SupplyState {
 class SupplyMonitor {
  public:
   static constexpr Duration kSupplyTimeout = std::chrono::seconds(20);
+  static constexpr Duration kMaxSupplyInterval = std::chrono::minutes(1);
 
   explicit SupplyMonitor(Party party) : party_(party) {}
 
   // Called with every report from which clients could learn of a bundle. Returns whether the versions have changed.
   bool update_versions(const model_store::ModelCatalog& catalog, const wire::LoadReport& report,
-                       const std::function<SupplyState(ModelVersionId)>& get_state, TimePoint now);
+                       const std::function<SupplyState(ModelVersionId)>& get_state, Duration supply_interval,
+                       TimePoint now);
   const std::set<ModelVersionId>& get_servable_versions() const { return servable_version_ids_; }
 
  private:
   Party party_;
-  std::map<ModelVersionId, TimePoint> supply_expiry_times_;  // Of the versions that have supply.
+  std::map<ModelVersionId, TimePoint> supply_times_;  // The last one of each version that has supply.
   std::set<ModelVersionId> servable_version_ids_;
 };
 

@@ -28,9 +28,31 @@ void UsageRecorder::set_model_owners(const usage::ModelOwners& owners) {
 }
 
 void UsageRecorder::count_attempt(const std::string& hospital_name, const std::string& model_name,
-                                  ModelVersionId version_id, AttemptId attempt_id) {
+                                  ModelVersionId version_id, AttemptId attempt_id, Task send_output) {
   add_counter(attempt_counters_.increment_counter(
       {usage::get_current_day(), hospital_name, model_name, version_id.to_bytes()}, attempt_id));
+  if (store_ == nullptr) {
+    send_output();
+    return;
+  }
+  waiting_outputs_.push_back({request_write(), loop_.get_time() + kCountTimeout, std::move(send_output)});
+  loop_.post_after(kCountTimeout, lifetime_.bind_callback([this] { send_due_outputs(); }));
+  if (has_write_failed_) {
+    send_due_outputs();
+  } else if (!is_writing_) {
+    // As a task of its own, so that the scans of a batch share one write.
+    write_timer_.cancel_callbacks();
+    loop_.post(write_timer_.bind_callback([this] { write_counters(); }));
+  }
+}
+
+void UsageRecorder::send_due_outputs() {
+  while (!waiting_outputs_.empty() && (has_write_failed_ || waiting_outputs_.front().write_count <= write_count_ ||
+                                       waiting_outputs_.front().deadline <= loop_.get_time())) {
+    Task send_output = std::move(waiting_outputs_.front().send_output);
+    waiting_outputs_.pop_front();
+    send_output();
+  }
 }
 
 Status UsageRecorder::add_client_counter(const std::string& hospital_name, wire::UsageCounter counter) {
@@ -123,7 +145,8 @@ std::vector<wire::UsageCounter> UsageRecorder::list_unwritten_counters() const {
 
 void UsageRecorder::schedule_write() {
   if (!std::exchange(is_write_scheduled_, true)) {
-    loop_.post_after(kWriteDelay, lifetime_.bind_callback([this] { write_counters(); }));
+    loop_.post_after(waiting_outputs_.empty() ? kWriteDelay : Duration::zero(),
+                     write_timer_.bind_callback([this] { write_counters(); }));
   }
 }
 
@@ -146,6 +169,7 @@ void UsageRecorder::write_counters() {
         }
         write_count_ += status.is_ok() ? 1 : 0;
         is_writing_ = is_write_scheduled_ = false;
+        send_due_outputs();
         if (write_count_ < requested_write_count_ || !queued_counters_.empty() || owners != model_owners_) {
           schedule_write();
         }

@@ -1,5 +1,7 @@
-// Collects the clients' usage counters and the server's own, and writes them in the background. No scan waits for it.
+// Collects the clients' usage counters and the server's own, and writes them in the background.
 #pragma once
+
+#include <deque>
 
 #include "base/event_loop.h"
 #include "base/random.h"
@@ -9,8 +11,10 @@ namespace twinfer::server {
 
 class UsageRecorder {
  public:
-  // A crash loses the counts of this time. It also bounds the rate of syncs beside the ledger's.
+  // Bounds the rate of the syncs that clients' counters cause.
   static constexpr Duration kWriteDelay = std::chrono::milliseconds(100);
+  // The longest wait of an output share for its count. Failing the attempt instead would leave it counted.
+  static constexpr Duration kCountTimeout = std::chrono::seconds(1);
   // After the last page of another server's changes.
   static constexpr Duration kCopyInterval = std::chrono::seconds(1);
   // Of one hospital. Each run of `twinfer infer` has its own counter.
@@ -25,9 +29,10 @@ class UsageRecorder {
 
   // The counts from now on belong to `owners`.
   void set_model_owners(const usage::ModelOwners& owners);
-  // For an attempt whose output share is sent.
+  // Calls `send_output` once the count is durable, its write has failed, or kCountTimeout has passed.
   void count_attempt(const std::string& hospital_name, const std::string& model_name, ModelVersionId version_id,
-                     AttemptId attempt_id);
+                     AttemptId attempt_id, Task send_output);
+  bool has_waiting_outputs() const { return !waiting_outputs_.empty(); }
   // Fails for a malformed counter. Ignores one whose day is not recent.
   Status add_client_counter(const std::string& hospital_name, wire::UsageCounter counter);
   // The page includes everything that was recorded before the call.
@@ -46,6 +51,13 @@ class UsageRecorder {
   void merge_changes(const std::string& source_name, const wire::UsageChanges& changes, Task request_next_page);
 
  private:
+  struct WaitingOutput {
+    uint64_t write_count = 0;  // With which its count is durable.
+    TimePoint deadline;
+    Task send_output;
+  };
+
+  void send_due_outputs();
   void add_counter(const wire::UsageCounter& counter);
   std::vector<wire::UsageCounter> list_unwritten_counters() const;
   void schedule_write();
@@ -62,9 +74,11 @@ class UsageRecorder {
   std::vector<wire::UsageCounter> submitted_counters_;        // Of the running write.
   uint64_t write_count_ = 0;                                  // Of the successful ones.
   uint64_t requested_write_count_ = 0;
+  std::deque<WaitingOutput> waiting_outputs_;
   bool is_writing_ = false;
   bool is_write_scheduled_ = false;
   bool has_write_failed_ = false;
+  Lifetime write_timer_;
   Lifetime lifetime_;
 };
 

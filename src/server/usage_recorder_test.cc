@@ -14,7 +14,7 @@ TEST(UsageRecorderTest, ACountIsDurableAfterATenthOfASecond) {
   const std::shared_ptr<usage::CounterStore> store = *usage::CounterStore::create_temporary();
   twinfer::testing::SeededRandom random(1);
   UsageRecorder recorder(loop, executor, random, store, Party::kLeader, 0);
-  recorder.count_attempt("hospital", "model", {}, {});
+  recorder.count_attempt("hospital", "model", {}, {}, [] {});
   loop.run_for(std::chrono::milliseconds(110));
   uint64_t attempt_count = 0;
   const auto add_total = [&](const usage::Key& /*key*/, const usage::Total& total) {
@@ -22,6 +22,24 @@ TEST(UsageRecorderTest, ACountIsDurableAfterATenthOfASecond) {
   };
   ASSERT_TRUE(store->visit_totals(/*is_by_version=*/false, add_total).is_ok());
   EXPECT_EQ(attempt_count, 1);
+}
+
+class StalledExecutor final : public Executor {
+ public:
+  void submit(uint64_t /*priority*/, Task /*task*/) override {}
+  size_t get_thread_count() const override { return 1; }
+};
+
+TEST(UsageRecorderTest, AStalledWriteDelaysAnOutputByOneSecond) {
+  twinfer::testing::SimulatedEventLoop loop;
+  StalledExecutor executor;
+  twinfer::testing::SeededRandom random(1);
+  UsageRecorder recorder(loop, executor, random, *usage::CounterStore::create_temporary(), Party::kLeader, 0);
+  recorder.count_attempt("hospital", "model", {}, {}, [] {});
+  loop.run_for(std::chrono::milliseconds(999));
+  EXPECT_TRUE(recorder.has_waiting_outputs());
+  loop.run_for(std::chrono::milliseconds(2));
+  EXPECT_FALSE(recorder.has_waiting_outputs());
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ using dealer::DealerInfo;
 struct WeightMask {
   WeightMaskId id;
   std::shared_ptr<const SuppliedModel> model;
-  Seed seed;
+  StoredSeed seed;
 };
 
 struct BundleOrder {

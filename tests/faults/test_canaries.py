@@ -1,11 +1,14 @@
 """Servers find a flipped bit in F, and canaries find one in a scan's messages. A tap on the pair's link flips it."""
 
 import contextlib
+import os
 import re
 import shutil
 import signal
+import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from conftest import parse_json_lines, parse_logits
@@ -18,6 +21,7 @@ from harness.polling import wait_until
 from small_models import compile_linear_model, write_scans
 
 FAULTY_PAIR = 1
+AT_ENTRY = 9
 
 
 def test_the_flipped_scan_bit_changes_every_result_with_the_bundles_of_either_dealer(
@@ -132,6 +136,19 @@ def test_a_gateway_finds_a_single_pair_that_changed_during_its_restart(twinfer_b
         cluster.restart_nodes(names)
         assert classify_scan()
         wait_until(lambda: gateway.send_request("/v1/canaries").json["verdicts"])
+
+
+def test_a_node_stops_after_a_bit_flip_in_its_machine_code(start_cluster):
+    with start_cluster(dealers=1) as cluster:
+        process = Path(f"/proc/{cluster.read_processes()['dealer0']['pid']}")
+        auxiliary_vector = dict(struct.iter_unpack("QQ", (process / "auxv").read_bytes()))
+        with (process / "mem").open("r+b", buffering=0) as memory:
+            memory.seek(auxiliary_vector[AT_ENTRY])  # This code never runs again.
+            value = memory.read(1)[0]
+            memory.seek(-1, os.SEEK_CUR)
+            memory.write(bytes([value ^ 1]))
+        log = cluster.get_node_directory("dealer0") / "log"
+        wait_until(lambda: "the executable has changed in memory" in log.read_text())
 
 
 def test_a_gateway_drops_a_faulty_pair_during_the_backlog_of_a_retired_version(twinfer_binary, run_twinfer, tmp_path):

@@ -24,6 +24,8 @@ add_test_mutant(one_scalar_ot_block protocol NoMaskRepeatsAcrossUnits ${scalar_t
 # Each factor of each scan has its own mask.
 set(product_triple protocol/steps/product_triple.cc)
 add_test_mutant(one_mask_for_both_factors pipeline FactorsLeaveOnlyUnderFreshMasks ${product_triple} "? 0U : 1U" "? 0U : 0U")
+add_test_mutant(one_mask_for_both_wide_factors pipeline FactorsOfMatricesAndOfWideRings ${product_triple}
+                "? 0U : 1U" "? 0U : 0U")
 add_test_mutant(one_mask_for_all_products pipeline FactorsLeaveOnlyUnderFreshMasks ${product_triple}
                 "builder.allocate_gate_index()" "UINT32_MAX")
 add_test_mutant(unmasked_factor_padding pipeline FactorsLeaveOnlyUnderFreshMasks protocol/steps/product_step.cc

@@ -64,21 +64,26 @@ add_test(NAME simulated_backlog_near_capacity COMMAND simulated_load_test --gtes
          --gtest_filter=*InsteadOfExpiring/Mask4096Seed0)
 add_test(NAME simulated_lifecycle_test COMMAND simulated_lifecycle_test)
 twinfer_add_sharded_test(simulated_register_test 2 simulated_register_test)
-twinfer_add_expected_failure(simulated_lifecycle_test APairThatIsCutOffFromAllOtherPairsFollowsAConfirmedChange)
-twinfer_add_expected_failure(simulation_test ABitThatFlipsDuringATaskGivesNoWrongResult)
-twinfer_add_expected_failure(simulation_test AnAttemptCountsAfterAnImmediateCrashOfBothServers)
-twinfer_add_expected_failure(simulation_test FailedCheckSurvivesACrashWithAFailingDisk)
-twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithinTenSeconds)
-twinfer_add_expected_failure(simulation_test ModelStaysServableWhileEachBundleTakesThirtySeconds)
-twinfer_add_expected_failure(simulation_test StalledCutJustBelowTheSessionTimeoutFailsNoAttempt)
+twinfer_add_expected_failure(simulated_lifecycle_test APairThatIsCutOffFromAllOtherPairsFollowsAConfirmedChange
+                             "an excluded hospital is served")
+twinfer_add_expected_failure(simulation_test ABitThatFlipsDuringATaskGivesNoWrongResult
+                             "violated 'exact' .* the logits differ")
+twinfer_add_expected_failure(simulation_test FailedCheckSurvivesACrashWithAFailingDisk
+                             "list_files.* Which is: 0")
+twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithinTenSeconds
+                             "violated 'recovery' .* a pair has finished no new scan")
+twinfer_add_expected_failure(simulation_test StalledCutJustBelowTheSessionTimeoutFailsNoAttempt
+                             "accepted_attempt_count Which is: 2")
 # Runs the test `name` of `executable` with a seed on which it fails. See journal/seed-independence.md.
-function(twinfer_add_failing_seed executable name seed)
+function(twinfer_add_failing_seed executable name seed pattern)
   string(REGEX REPLACE "/.*" "_seed_${seed}" suffix "${name}/")
-  add_test(NAME known_issue_${suffix} COMMAND ${executable} --gtest_filter=*.${name} --gtest_random_seed=${seed})
-  set_tests_properties(known_issue_${suffix} PROPERTIES WILL_FAIL TRUE)
+  add_test(NAME known_issue_${suffix} COMMAND ${PROJECT_SOURCE_DIR}/tests/expect_failure.py "${pattern}"
+           $<TARGET_FILE:${executable}> --gtest_filter=*.${name} --gtest_random_seed=${seed})
 endfunction()
-twinfer_add_failing_seed(simulated_load_test BacklogAboveTheSpareCapacityWaitsBehindNewRequests/Mask4096Seed0 8)
-twinfer_add_failing_seed(simulated_load_test ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat/Mask1Seed0 10)
+twinfer_add_failing_seed(simulated_load_test BacklogAboveTheSpareCapacityWaitsBehindNewRequests/Mask4096Seed0 8
+                         "summarize_requests.30s, 60s..succeeded_s, 0.9")
+twinfer_add_failing_seed(simulated_load_test ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat/Mask1Seed0 10
+                         "others.succeeded_s, 0.99|summary.timely_scans_per_s")
 add_test(NAME simulated_takeover_seed_6 COMMAND simulated_placement_test --gtest_random_seed=6
          --gtest_filter=*.OtherPairsTakeOverAtOnceOnDemandAndLaterWithoutAny)
 add_test(NAME simulation_one_running_scan_seed_1 COMMAND simulation_test --gtest_random_seed=1
@@ -164,6 +169,9 @@ add_mutant(no_catch_up CrashAtEveryStep "caught up" server/session/ledger_catch_
 add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session/session_model.cc
            "session.server.random.generate_seed()" "Seed{{session.server.is_leader()}}")
 
+add_mutant(unchecked_output AFlippedBitInAWaitingOutputShare "exact" server/session/batch_runner.cc
+           "ring::compute_total_checksum(outputs) == checksum" "true")
+
 # A pair generates its bundles.
 set(constant_random "[]() -> RandomSource& { struct Constant : RandomSource { void fill_bytes(MutableBytes bytes) override \
 { for (size_t i = 0$<SEMICOLON> i < bytes.size()$<SEMICOLON> ++i) bytes[i] = i$<SEMICOLON> } }$<SEMICOLON> \
@@ -177,6 +185,8 @@ add_mutant(early_mask_closing OneExchangeOfDigests "recovery|isolation" server/s
            " && !holds_digests" "")
 add_mutant(early_share_check AFlippedHighBitOfAShare "exact" server/session/session_model.cc "--check->reader_count == 0"
            "--check->reader_count == 1")
+add_mutant(unchecked_draft AFlippedBitInAnUnfinishedBundle "exact" protocol/pair_bundle.cc "return is_intact ?"
+           "return true ?")
 add_mutant(unchecked_ots seeds "single use" supply/two_party_source/two_party_source.cc
            "order.pads == Progress::kComplete" "order.pads != Progress::kWaiting")
 # This second protection would abort the mutant before the checker sees the violation.

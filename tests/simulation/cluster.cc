@@ -113,6 +113,9 @@ void Cluster::kill_server(size_t index, DiskLoss disk_loss) {
     node.failed_checks->durable_files.clear();
     node.failed_check_copies->durable_files.clear();
   }
+  if (disk_loss != DiskLoss::kUnsyncedWrites && node.usage_store != nullptr) {
+    node.usage_store = *usage::CounterStore::create_temporary();  // A backup has no usage file.
+  }
   node.ledger->roll_back(record_count);
   node.model_disk->lose_power();
   node.failed_checks->lose_power();

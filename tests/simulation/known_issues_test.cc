@@ -30,7 +30,7 @@ TEST_F(KnownIssueTest, DISABLED_PairWithSlowGenerationRecoversWithinTenSeconds) 
   EXPECT_EQ(simulation_->finish_run().violation.value_or(""), "");
 }
 
-TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeconds) {
+TEST_F(KnownIssueTest, ModelStaysServableWhileEachBundleTakesThirtySeconds) {
   scenario_.dealer_count = 1;
   scenario_.dealer_supply_bundles_per_s = 1.0 / 30;
   scenario_.server.pool_bundle_count = 1;

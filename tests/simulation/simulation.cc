@@ -21,7 +21,8 @@ Simulation::Simulation(Scenario scenario)
       vendor_(environment_, scenario_, cluster_.get_servers().front().config) {
   vendor_.release_version(false);
   for (size_t index = 0; index < scenario_.hospital_count; ++index) {
-    hospitals_.emplace_back(environment_, fmt::format("hospital{}", index), vendor_, cluster_.get_config().pairs);
+    hospitals_.emplace_back(environment_, fmt::format("hospital{}", index), vendor_, cluster_.get_config().pairs,
+                            scenario_.counts_usage);
   }
   if (!run_until([this] { return vendor_.is_idle(); }, kSetupTimeout)) {
     environment_.checker.report_violation(promise::kRecovery, "the first rollout did not finish");
@@ -88,7 +89,8 @@ Duration Simulation::check_recovery() {
     vendor_.repeat_rollout();
   }
   for (const config::PairEntry& pair : cluster_.get_config().pairs) {
-    hospitals_.emplace_back(environment_, fmt::format("probe{}", pair.id), vendor_, std::vector{pair});
+    hospitals_.emplace_back(environment_, fmt::format("probe{}", pair.id), vendor_, std::vector{pair},
+                            scenario_.counts_usage);
   }
   const auto is_serving = [&](const ServerNode& node) {
     return checker.get_server(node.get_name()).last_finished_acceptance_time >= start_time;

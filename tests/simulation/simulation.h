@@ -43,6 +43,7 @@ class Simulation {
   Cluster& get_cluster() { return cluster_; }
   Vendor& get_vendor() { return vendor_; }
   Hospital& get_hospital(size_t index) { return hospitals_[index % hospitals_.size()]; }
+  size_t count_replaced_disks() const { return replaced_disks_[0].size() + replaced_disks_[1].size(); }
 
  private:
   void schedule_request(Duration delay, size_t hospital_index);

@@ -30,7 +30,7 @@ TEST_F(SimulationTest, ActiveVersionTakesTheMemoryOfTheVersionThatItReplaced) {
 // Odd seeds have no dealers.
 TEST_F(SimulationTest, ModelWithGathersAndProductsKeepsThePromisesUnderRandomFaults) {
   size_t result_count = 0;
-  for (uint64_t seed = 0; seed < 12; ++seed) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
     Scenario scenario = generate_scenario(seed);
     scenario.model_kind = ModelKind::kProducts;
     // The drawn limits and links suit only smaller models.
@@ -42,7 +42,7 @@ TEST_F(SimulationTest, ModelWithGathersAndProductsKeepsThePromisesUnderRandomFau
     EXPECT_EQ(outcome.violation, std::nullopt) << "seed " << seed;
     result_count += outcome.succeeded_count;
   }
-  EXPECT_GT(result_count, 12);
+  EXPECT_GT(result_count, 24);
 }
 
 class ShortSupplyTest : public SimulationTest {

@@ -80,6 +80,30 @@ TEST_F(UsageSimulationTest, UsageIsExactAfterSuccessiveDiskLosses) {
   }
 }
 
+// The clients stay alive, and so repeat their counts to a server that has lost them.
+TEST_F(UsageSimulationTest, UsageIsExactUnderRandomFaults) {
+  size_t checked_attempt_count = 0;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    scenario_ = generate_scenario(seed);
+    scenario_.counts_usage = true;
+    scenario_.contention.reset();
+    scenario_.transfers.reset();
+    start_simulation();
+    simulation_->run_load();
+    const Outcome outcome = simulation_->finish_run();
+    ASSERT_EQ(outcome.violation, std::nullopt);
+    simulation_->run_for(3s);
+    const usage::Total total = compute_total();
+    EXPECT_EQ(total.request_count, outcome.succeeded_count);
+    if (simulation_->count_replaced_disks() < 2) {
+      EXPECT_GE(total.attempt_count, outcome.succeeded_count);
+      checked_attempt_count += total.attempt_count;
+    }
+  }
+  EXPECT_GT(checked_attempt_count, 300);
+}
+
 TEST_F(UsageSimulationTest, AFlushedCountIsOnTheDisks) {
   start_simulation();
   ASSERT_EQ(run_client(3), 3);
@@ -87,8 +111,7 @@ TEST_F(UsageSimulationTest, AFlushedCountIsOnTheDisks) {
   EXPECT_EQ(compute_total().attempt_count, 3);
 }
 
-// No output share waits for the sync of its count.
-TEST_F(UsageSimulationTest, DISABLED_AnAttemptCountsAfterAnImmediateCrashOfBothServers) {
+TEST_F(UsageSimulationTest, AnAttemptCountsAfterAnImmediateCrashOfBothServers) {
   start_simulation();
   simulation_->get_hospital(0).submit_scan(3s);
   simulation_->run_until([this] { return count_successes() == 1; }, 10s);

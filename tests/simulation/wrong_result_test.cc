@@ -8,6 +8,7 @@
 #include "model/weight_norms.h"
 #include "pipeline/frame.h"
 #include "pipeline/testing/job_runner.h"
+#include "protocol/range_sum.h"
 #include "ring/bit_packing.h"
 #include "simulation/simulation_fixture.h"
 #include "supply/two_party_source/triple_jobs.h"
@@ -328,6 +329,49 @@ TEST_F(SimulationTest, AFlippedBitInAnInputShareAnOutputShareOrADealersChunkGive
     EXPECT_EQ(count_successes(), 22);
     EXPECT_EQ(get_checker().get_violation().value_or(""), "");
   }
+}
+
+// The share waits for the check of the weights. Each run flips its bit one step of the server later.
+TEST_F(SimulationTest, AFlippedBitInAWaitingOutputShareGivesNoWrongResult) {
+  size_t flip_count = 0;
+  for (uint64_t step_count = 0; step_count < 4; ++step_count) {
+    start_simulation();
+    get_checker().get_server(get_node(0).get_name()).may_fail_attempts = true;
+    const ServerProcess& leader = *get_node(0).process;
+    const model::Program& program = leader.server->get_catalog().get_versions().begin()->second->plan->program;
+    const size_t share_bytes =
+        (model::get_output_element_count(program) + protocol::kRangeSumWordCount) * sizeof(uint32_t);
+    const auto find_share = [&]() -> uint8_t* {
+      const std::vector<std::span<uint8_t>> arrays = list_arrays(leader.loop.memory);
+      const auto share = std::ranges::find(arrays, share_bytes, &std::span<uint8_t>::size);
+      return share == arrays.end() ? nullptr : share->data();
+    };
+    ASSERT_EQ(find_share(), nullptr);
+    simulation_->get_hospital(0).submit_scan(20s);
+    ASSERT_TRUE(simulation_->run_until([&] { return find_share() != nullptr; }, 5s));
+    const uint64_t end_step = leader.loop.step_count + step_count;
+    simulation_->run_until([&] { return leader.loop.step_count >= end_step; }, 5s);
+    if (uint8_t* share = find_share()) {
+      *share ^= 1;
+      ++flip_count;
+    }
+    EXPECT_TRUE(simulation_->run_until([&] { return count_successes() == 1; }, 20s)) << step_count;
+    EXPECT_EQ(get_checker().get_violation().value_or(""), "") << step_count;
+  }
+  EXPECT_GT(flip_count, 0);
+}
+
+using SimulationDeathTest = SimulationTest;
+
+TEST_F(SimulationDeathTest, AFlippedBitInAPlanAbortsItsServerBeforeAResult) {
+  start_simulation();
+  const auto plan = get_node(0).process->server->get_catalog().get_versions().begin()->second->plan;
+  const auto run_scan = [&] {
+    const_cast<model::Output&>(plan->program.outputs[0]).ring_bits ^= 1;
+    simulation_->get_hospital(0).submit_scan(20s);
+    simulation_->run_until([&] { return simulation_->get_hospital(0).get_open_request_count() == 0; }, 20s);
+  };
+  EXPECT_DEATH(run_scan(), "");
 }
 
 // Flips a bit in one of the job's own arrays, before the task that has the index `target.first`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/input_share.h"
+#include "model/sharing.h"
 #include "model/testing/test_models.h"
 #include "wire/load_codec.h"
 
@@ -11,6 +12,12 @@ namespace twinfer::client::testing {
 FakeModel create_fake_model(uint64_t seed) { return create_fake_model(seed, model::testing::build_tiny_model(seed)); }
 
 FakeModel create_fake_model(uint64_t seed, const model::CompiledModel& compiled) {
+  if (compiled.validation.canary_digest) {
+    const std::array<model::ModelShare, 2> shares = *model::share_model(compiled, {{static_cast<uint8_t>(seed)}});
+    return {shares[0].version,
+            *model::Evaluator::create(compiled.manifest.program, compiled.parameters),
+            {shares[0].get_canary_key(), shares[1].get_canary_key()}};
+  }
   return {*model::create_version(compiled.manifest, {model::Digest{static_cast<uint8_t>(seed)}}),
           *model::Evaluator::create(compiled.manifest.program, compiled.parameters)};
 }
@@ -177,6 +184,7 @@ void FakePair::send_outputs(const ReceivedAttempt& attempt) {
     wire::OutputShare& output = *response.mutable_update()->mutable_output();
     output.set_version_id(attempt.header.version_id());
     output.set_bundle_id(attempt.header.attempt_id());
+    output.set_canary_key(model->canary_keys[party_index]);
     output.set_out_of_range_sum(attempt.shares[0][0] + (evaluation.is_out_of_range() ? party_index : 0));
     if (party_index == 1 && corrupt_follower_output) {
       corrupt_follower_output(output, payload);

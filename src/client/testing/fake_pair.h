@@ -21,6 +21,7 @@ namespace twinfer::client::testing {
 struct FakeModel {
   std::shared_ptr<const model::ModelVersion> version;
   model::Evaluator evaluator;
+  std::array<std::string, 2> canary_keys;
 };
 
 // A version of the model "tiny".

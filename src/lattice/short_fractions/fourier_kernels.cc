@@ -1,5 +1,7 @@
 #include "lattice/short_fractions/fourier_kernels.h"
 
+#include "ring/elementwise.h"
+
 #include <bit>
 #include <complex>
 #include <numbers>
@@ -42,6 +44,9 @@ const double* get_roots() {
 }
 
 }  // namespace
+
+uint64_t compute_root_checksum() { return ring::compute_array_checksum(std::span(get_roots(), kMaxDegree)); }
+
 }  // namespace twinfer::lattice
 #endif
 

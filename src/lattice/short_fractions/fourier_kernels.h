@@ -52,4 +52,6 @@ constexpr size_t count_strided_values(size_t degree, size_t stride) { return std
 uint64_t subtract_spectra(std::span<const int8_t> blinding_secrets, const ProductOperands& operands, size_t stride,
                           std::span<double> batch);
 
+uint64_t compute_root_checksum();
+
 }  // namespace twinfer::lattice

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -297,6 +298,14 @@ Bit Circuit::get_constant_bit(bool value) {
 
 Word Circuit::get_constant_word(uint16_t value) {
   return {this, record_instruction({.opcode = Opcode::kConstant, .plane_count = kPlanesPerWord, .argument = value})};
+}
+
+uint64_t CompiledCircuit::compute_checksum() const {
+  uint64_t checksum = ring::compute_array_checksum(rounds) + state_plane_count;
+  for (const BlockProgram& round : rounds) {
+    checksum += ring::compute_array_checksum(round.instructions);
+  }
+  return checksum;
 }
 
 size_t CompiledCircuit::get_memory_bytes() const {

@@ -57,6 +57,7 @@ struct CompiledCircuit {
   size_t state_plane_count = 0;
 
   size_t get_memory_bytes() const;
+  uint64_t compute_checksum() const;
 };
 
 class Circuit {

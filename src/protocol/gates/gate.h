@@ -66,6 +66,7 @@ class Gate {
   virtual bool has_range_bit() const { return false; }
   // What the gate holds outside its object.
   virtual size_t get_memory_bytes() const { return 0; }
+  virtual uint64_t compute_checksum() const = 0;
   // A multiple of 64.
   virtual size_t get_state_bytes_per_block() const = 0;
   virtual void deal_tile(const DealerTile& tile) const = 0;

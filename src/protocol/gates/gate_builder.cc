@@ -36,6 +36,7 @@ class CompiledGate final : public Gate {
   bool has_output_offset() const override { return has_output_offset_; }
   bool has_range_bit() const override { return has_range_bit_; }
   size_t get_memory_bytes() const override { return dealer_.get_memory_bytes() + party_.get_memory_bytes(); }
+  uint64_t compute_checksum() const override { return dealer_.compute_checksum() + party_.compute_checksum(); }
   size_t get_state_bytes_per_block() const override { return party_.state_plane_count * kPlaneBytes; }
 
   void deal_tile(const DealerTile& tile) const override {

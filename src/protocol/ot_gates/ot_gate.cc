@@ -72,6 +72,20 @@ OtGate::OtGate(BySide<OtGateProgram> programs) : programs_(std::move(programs)) 
   }
 }
 
+uint64_t OtGate::compute_checksum() const {
+  uint64_t checksum = ring::compute_array_checksum(programs_) + ring::compute_total_checksum(slot_indexes_);
+  for (const OtGateProgram& program : programs_) {
+    checksum += program.circuit.compute_checksum() + ring::compute_array_checksum(program.slots);
+    for (const OtSlot& slot : program.slots) {
+      checksum += ring::compute_array_checksum(slot.pad_words);
+      for (const PadWord& word : slot.pad_words) {
+        checksum += ring::compute_total_checksum(word.planes);
+      }
+    }
+  }
+  return checksum;
+}
+
 size_t OtGate::get_memory_bytes() const {
   constexpr size_t kAllocationBytes = 32;  // The allocator's header and rounding.
   size_t byte_count = sizeof(OtGate) + (slot_indexes_[0].capacity() + slot_indexes_[1].capacity()) * sizeof(size_t);

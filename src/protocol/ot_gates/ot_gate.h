@@ -133,6 +133,7 @@ class OtGate {
 
   const OtGateCost& get_cost() const { return programs_[0].cost; }
   size_t get_memory_bytes() const;
+  uint64_t compute_checksum() const;
   size_t get_input_count() const { return programs_[0].input_count; }
   const GateRings& get_rings() const { return programs_[0].rings; }
   // The blocks of 32-bit words in a tile's input and output, for each of its blocks.

@@ -238,6 +238,7 @@ Tensor convolve_words(PlanBuilder& builder, model::TensorIndex node_index, const
                       bool is_share_deferred) {
   const ring::ConvolutionShape shape = model::get_convolution_shape(builder.get_program(), node_index);
   const auto regions = std::make_shared<const std::vector<ring::OutputRegion>>(ring::split_output(shape));
+  builder.add_table([regions] { return ring::compute_array_checksum(*regions); });
   const uint32_t layer_index = builder.add_weight_layer(ring_bits);
   const BufferIndex output = builder.add_party_buffer(get_padded_element_count(shape.output));
   ProductStep step{node_index, layer_index, shape.output, {}, output};

@@ -95,6 +95,14 @@ const Tensor* find_plain_tensor(const Expression& expression) {
   return is_plain ? &expression.terms[0].tensor : nullptr;
 }
 
+uint64_t compute_term_checksum(const Expression& expression) {
+  uint64_t checksum = ring::compute_array_checksum(expression.terms);
+  for (const Term& term : expression.terms) {
+    checksum += ring::compute_array_checksum(term.source_rows) + ring::compute_array_checksum(term.source_columns);
+  }
+  return checksum;
+}
+
 bool has_offset(const Expression& expression) { return !list_offset_buffers(expression).empty(); }
 
 std::vector<BufferIndex> list_share_buffers(const Expression& expression) {

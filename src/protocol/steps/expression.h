@@ -57,6 +57,8 @@ Expression add_constant(Expression expression, int64_t constant);
 // The tensor, if `expression` is nothing else.
 const Tensor* find_plain_tensor(const Expression& expression);
 
+uint64_t compute_term_checksum(const Expression& expression);
+
 bool has_offset(const Expression& expression);
 std::vector<BufferIndex> list_share_buffers(const Expression& expression);
 std::vector<BufferIndex> list_offset_buffers(const Expression& expression);

@@ -56,6 +56,14 @@ struct GateStep {
     return dependencies;
   }
 
+  uint64_t compute_checksum() const {
+    uint64_t checksum = compute_object_checksum(*this) + ring::compute_array_checksum(inputs);
+    for (const Expression& input : inputs) {
+      checksum += compute_term_checksum(input);
+    }
+    return checksum;
+  }
+
   uint32_t gate_index = 0;
   std::vector<Expression> inputs;
   std::optional<ProductRecord> products;
@@ -306,6 +314,7 @@ Expression apply_gate(PlanBuilder& builder, std::string_view name, std::shared_p
     output_offset_buffer = builder.add_dealer_buffer(get_padded_element_count(inputs[0].shape));
   }
   builder.add_gate(*gate, inputs);
+  builder.add_table([step, gate] { return step->compute_checksum() + gate->compute_checksum(); });
   step->material = deal_gate(builder, *step, gate, output_offset_buffer);
 
   std::vector<Round> rounds(gate->get_cost().online_bits_per_flight.size() + 1);
@@ -328,6 +337,7 @@ Expression apply_gate(PlanBuilder& builder, std::string_view name, std::shared_p
       std::make_shared<GateStep>(builder, share_offsets(builder, inputs, gate->get_rings().input_bits),
                                  std::max(gate->get_state_bytes_per_block(0), gate->get_state_bytes_per_block(1)));
   step->products = products;
+  builder.add_table([step] { return step->compute_checksum(); });
   const ByRole<uint32_t> depths = builder.get_flight_depths(step->list_input_dependencies());
   PadRecord record{gate, depths[kRole1] < depths[kRole0] ? kRole1 : kRole0};
   std::optional<DealtPads> dealt;
@@ -336,6 +346,7 @@ Expression apply_gate(PlanBuilder& builder, std::string_view name, std::shared_p
   } else {
     dealt.emplace(DealtPads{*gate, step->gate_index, record.get_side(kRole1)});
     builder.add_gate(*gate);
+    builder.add_table(gate);
     record.pads =
         builder.add_corrections(step->get_block_count(), dealt->count_correction_bits(), {},
                                 [pads = *dealt](DealerState& state, ring::Range piece, MutableBytes corrections) {

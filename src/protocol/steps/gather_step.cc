@@ -31,6 +31,7 @@ struct GatherStep {
 Tensor apply_gather(PlanBuilder& builder, const model::Gather& gather, const Tensor& input, const ring::Shape& shape) {
   const auto step = std::make_shared<const GatherStep>(
       GatherStep{model::GatherMap(gather), shape.get_element_count(), builder.get_word_bits()});
+  builder.add_table([step] { return compute_object_checksum(*step) + step->map.compute_checksum(); });
   const size_t word_count = get_padded_element_count(shape);
   const BufferIndex output = builder.add_party_buffer(word_count);
   Stage stage{.name = "gather", .unit_count = count_blocks(word_count)};

@@ -118,12 +118,13 @@ Material PlanBuilder::add_material(size_t block_count, ByRole<size_t> bytes_per_
 
 Material PlanBuilder::add_corrections(size_t block_count, unsigned bits_per_element,
                                       const std::vector<BufferIndex>& buffers,
-                                      const std::function<void(DealerState&, ring::Range, MutableBytes)>& deal_piece) {
+                                      const PlanFunction<void(DealerState&, ring::Range, MutableBytes)>& deal_piece) {
   const size_t bytes_per_block = bits_per_element * ring::kBlockBytesPerBit;
   const Material corrections = add_material(block_count, {0, bytes_per_block});
   plan_->node_costs[node_index_].dealer_bytes += block_count * bytes_per_block;
   // A copy for each chunk would repeat the step's expressions.
   const auto shared_deal_piece = std::make_shared<const std::remove_cvref_t<decltype(deal_piece)>>(deal_piece);
+  add_table([shared_deal_piece] { return shared_deal_piece->compute_checksum(); });
   for (size_t begin = 0; begin < block_count; begin += corrections.blocks_per_chunk) {
     const ring::Range blocks{begin, std::min(block_count, begin + corrections.blocks_per_chunk)};
     add_dealer_action({buffers, blocks.get_size() * bytes_per_block, [=](DealerState& state, MutableBytes chunk) {
@@ -150,6 +151,7 @@ uint32_t PlanBuilder::add_weight_layer(unsigned ring_bits) {
 
 PadRecord PlanBuilder::count_ots(std::shared_ptr<const OtGate> gate, Role first_role, size_t block_count) {
   add_gate(*gate);
+  add_table(gate);
   transcript_.add_integers({first_role, block_count});
   PadRecord record{std::move(gate), first_role};
   for (const Role role : kRoles) {
@@ -249,6 +251,7 @@ TripleRecord PlanBuilder::add_triple(std::shared_ptr<const TripleExchange> excha
   record.ots.pads =
       append_material(pair_bundle_.guard_chunk_byte_counts, ot_block_count, get_pad_bytes_per_block(record.ots));
   plan_->memory_bytes += record.ots.gate->get_memory_bytes();
+  add_table(record.ots.gate);
   for (const Role role : kRoles) {
     plan_->node_costs[node_index_].ot_counts[role] +=
         ot_block_count * ring::kBlockElementCount * record.ots.gate->get_cost().ot_counts[role];
@@ -378,6 +381,7 @@ std::shared_ptr<const Plan> PlanBuilder::finish_plan(size_t expression_bytes, si
     plan_->pair_bundle = std::make_shared<const PairBundleLayout>(std::move(pair_bundle_));
   }
   plan_->layout = std::move(layout_);
+  plan_->checksum = compute_plan_checksum(*plan_);
   return std::move(plan_);
 }
 

@@ -34,6 +34,11 @@ class PlanBuilder {
   void add_gate(const Gate& gate, const std::vector<Expression>& inputs);
   // The same for a gate whose OTs the dealer supplies.
   void add_gate(const OtGate& gate);
+  // Includes what a closure refers to in the plan's checksum. It must not change after finish_plan().
+  void add_table(TableChecksum compute_checksum) { layout_->table_checksums.push_back(std::move(compute_checksum)); }
+  void add_table(const std::shared_ptr<const OtGate>& gate) {
+    add_table([gate] { return gate->compute_checksum(); });
+  }
   // What is added from now on counts toward this node.
   void begin_node(model::TensorIndex node_index);
 
@@ -48,7 +53,7 @@ class PlanBuilder {
   void add_dealer_action(DealerAction action);
   // Adds the chunks for `block_count` blocks. The dealer calls `deal_piece` for each piece.
   Material add_corrections(size_t block_count, unsigned bits_per_element, const std::vector<BufferIndex>& buffers,
-                           const std::function<void(DealerState&, ring::Range piece, MutableBytes)>& deal_piece);
+                           const PlanFunction<void(DealerState&, ring::Range piece, MutableBytes)>& deal_piece);
   // Declares the current node's weights and returns the index of their layer.
   uint32_t add_weight_layer(unsigned ring_bits);
 

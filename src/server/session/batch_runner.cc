@@ -46,7 +46,8 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
     const bool is_intact = ring::compute_total_checksum(outputs) == checksum;
     for (size_t index = 0; index < outputs.size(); ++index) {
       mask_output_share(batch.plan->program, output_mask_key_, batch.scans[index].bundle_id, party_, outputs[index]);
-      batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index], is_intact);
+      batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index], batch.canary_key,
+                                              is_intact);
     }
     scan_count_ -= batch.scans.size();
     batches_.erase(id);

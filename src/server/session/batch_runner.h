@@ -24,6 +24,7 @@ struct Batch {
   uint64_t priority = 0;
   WeightMaskId weight_mask_id;
   std::shared_ptr<const protocol::Plan> plan;
+  std::string canary_key;
   std::vector<AdmittedScan> scans;
 };
 
@@ -44,7 +45,7 @@ class BatchRunner {
   pipeline::Engine& engine_;
   WeightVerifier& weight_verifier_;
   Party party_;
-  const Seed& output_mask_key_;
+  const StoredSeed output_mask_key_;
   std::map<BatchId, Batch> batches_;
   size_t scan_count_ = 0;
 };

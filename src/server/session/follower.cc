@@ -310,6 +310,7 @@ Status Follower::accept_batch(LedgerRecord record, const wire::PeerProposal& pro
               .priority = proposal.priority(),
               .weight_mask_id = record.weight_mask_id,
               .plan = mask->second.mask.model->served->plan,
+              .canary_key = mask->second.mask.model->served->canary_key,
               .scans = {}};
   for (const ConsumedBundle& consumed : record.bundles) {
     TWINFER_ASSIGN_OR_RETURN(batch.scans.emplace_back(), take_scan(record, consumed));

@@ -228,6 +228,7 @@ Status Leader::add_scan(std::unique_ptr<Attempt> attempt, Batch& batch) {
     batch.id = BatchId{next_batch_id_++};
     batch.weight_mask_id = bundle.weight_mask_id;
     batch.plan = pool.get_model().served->plan;
+    batch.canary_key = pool.get_model().served->canary_key;
     running_batches_[batch.id] = {.version_id = request.version_id, .weight_mask_id = bundle.weight_mask_id};
   }
   tracker_.start_scan(get_scan_key(batch.id, batch.scans.size()), get_cost(pool), get_time());

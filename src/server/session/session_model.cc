@@ -24,7 +24,7 @@ void load_session_model(const SessionContext& session, ModelVersionId version_id
 
 Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMaskId id, SessionModel model) {
   WeightMask mask{.id = id, .model = std::move(model), .seed = session.server.random.generate_seed()};
-  SeedRecorder(session.server, session.id).record_seed(mask.seed.bytes);
+  SeedRecorder(session.server, session.id).record_seed(mask.seed.get_seed().bytes);
   TWINFER_RETURN_IF_ERROR(session.engine.announce_weight_mask(id, mask.model->tiled, mask.seed));
   session.weight_verifier.announce_weight_mask(id);
   session.source.announce_weight_mask(mask);
@@ -98,7 +98,7 @@ Status request_bundle_half(const SessionContext& session, const WeightMask& mask
                                          if (half.is_ok()) {
                                            server.metrics.received_bundles.Increment();
                                            if (server.has_dealers()) {
-                                             SeedRecorder(server, session_id).record_seed(half->seed.bytes);
+                                             SeedRecorder(server, session_id).record_seed(half->seed.get_seed().bytes);
                                            }
                                          }
                                          on_done(std::move(half));

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/plan_checksum.h"
+
 namespace twinfer::server {
 
 Task WeightVerifier::prepare_opening_check(WeightMaskId mask_id, ModelVersionId version_id) {
@@ -38,6 +40,7 @@ Callback<void(Task)> WeightVerifier::prepare_batch_check(
       run_in_background(
           server_.workers, 0, server_.loop,
           [weights = std::move(weights)] {
+            protocol::check_plan_memory_integrity(weights->get_model().get_plan());
             return weights->has_intact_factors() && weights->get_model().has_intact_biases();
           },
           std::move(on_checked));

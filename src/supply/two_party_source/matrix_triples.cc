@@ -55,6 +55,7 @@ class LatticeExchange final : public MatrixTriples::Exchange {
         run_bundle_task(task_index, received, message);
         break;
       case MatrixStage::kFinish:
+        scheme_->check_memory();
         if (!bundle_->has_intact_memory()) {
           return make_error(ErrorCode::kUnavailable, "a matrix triple has changed in memory, which may be faulty");
         }

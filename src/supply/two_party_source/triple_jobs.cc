@@ -72,7 +72,11 @@ Status TripleJob::run_party_task(lattice::BundleParty<Scheme>& party, const pipe
   } else {
     party.reader.run_task(task.unit_index, received, std::bind_front(get<kStoreIndex>(kProductStores), draft_.get()));
   }
-  if (++finished_task_count_ == get_description().tasks.size() && !party.has_intact_memory()) {
+  if (++finished_task_count_ < get_description().tasks.size()) {
+    return {};
+  }
+  mask_->plan->get_scheme()->check_memory();
+  if (!party.has_intact_memory()) {
     return make_error(ErrorCode::kUnavailable, "a weight mask or a triple has changed in memory, which may be faulty");
   }
   return {};
