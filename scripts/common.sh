@@ -58,6 +58,22 @@ install_test_tools() {
   "$python_environment/bin/pip" install --quiet --requirement tests/requirements.txt
 }
 
+# Builds commit $2 of this repository with $3 processes, as build/releases/$1/twinfer. The user's cache keeps the binary.
+build_release() {
+  local cache=${XDG_CACHE_HOME:-$HOME/.cache}/twinfer/releases/$2 source=build/releases/$1/source
+  mkdir -p "$cache" "build/releases/$1"
+  if ! "$cache/twinfer" --version >/dev/null 2>&1; then
+    rm -rf "$source"
+    mkdir "$source"
+    git archive "$2" | tar --extract --directory "$source"
+    (cd "$source" && cmake --preset release --log-level=WARNING && ninja -C build/release -j "$3" twinfer)
+    cp "$source/build/release/bin/twinfer" "$cache/twinfer.$$"
+    mv "$cache/twinfer.$$" "$cache/twinfer"
+    rm -r "$source"
+  fi
+  ln -sf "$cache/twinfer" "build/releases/$1/twinfer"
+}
+
 # Runs the module $1 of scripts/jobs. Further arguments go to the module.
 run_job_module() {
   cd scripts

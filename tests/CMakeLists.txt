@@ -9,19 +9,26 @@ add_executable(model_lifecycle_test model_lifecycle_test.cc model_register_test.
 target_link_libraries(model_lifecycle_test PRIVATE twinfer_client_testing twinfer_server GTest::gmock_main)
 add_test(NAME model_lifecycle_test COMMAND model_lifecycle_test)
 
-# Runs the test DISABLED_`name` of `executable`, which shows a known issue.
-function(twinfer_add_expected_failure executable name)
-  add_test(NAME known_issue_${name} COMMAND ${executable} --gtest_also_run_disabled_tests
+# Runs the test DISABLED_`name` of `executable`, which shows a known issue. Each failure must match `pattern`.
+function(twinfer_add_expected_failure executable name pattern)
+  add_test(NAME known_issue_${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/expect_failure.py "${pattern}"
+           $<TARGET_FILE:${executable}> --gtest_also_run_disabled_tests
            --gtest_filter=*.DISABLED_${name}:*.DISABLED_${name}/*)
-  set_tests_properties(known_issue_${name} PROPERTIES WILL_FAIL TRUE)
 endfunction()
-twinfer_add_expected_failure(model_lifecycle_test AConfirmedRestrictionSurvivesARestoreOfAllServers)
-twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevocation)
-twinfer_add_expected_failure(model_test APublicationRestoresALostShareAfterTheReplacementOfBothCas)
-twinfer_add_expected_failure(client_test AScanLateInACutGetsTheVersionOfAConfirmedActivation)
-twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault)
-twinfer_add_expected_failure(transport_test FollowsALosslessPathOfNinetyPercentOfTheRate)
-twinfer_add_expected_failure(transport_test BoundsThePeakDelayOfASlowerPath)
+twinfer_add_expected_failure(model_lifecycle_test AConfirmedRestrictionSurvivesARestoreOfAllServers
+                             "check_access.*south.* Actual: true")
+twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevocation
+                             "is_serving.0, first_. Actual: false")
+twinfer_add_expected_failure(model_test APublicationRestoresALostShareAfterTheReplacementOfBothCas
+                             "Value of: restore_to")
+twinfer_add_expected_failure(client_test AScanLateInACutGetsTheVersionOfAConfirmedActivation
+                             "models_.1..version->id")
+twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault
+                             "values: fleet.run_scans")
+twinfer_add_expected_failure(transport_test FollowsALosslessPathOfNinetyPercentOfTheRate
+                             "queued_byte_seconds")
+twinfer_add_expected_failure(transport_test BoundsThePeakDelayOfASlowerPath
+                             "peak_queued_bytes")
 
 add_executable(render_image render_image.cc)
 target_link_libraries(render_image PRIVATE twinfer_imaging)

@@ -37,6 +37,14 @@ def parse_logits(text):
     return [line.get("logits_fixed_point") for line in parse_json_lines(text)]
 
 
+def get_release_binary(version):
+    """Skips the test unless scripts/test has built that earlier release."""
+    path = REPOSITORY / f"build/releases/{version}/twinfer"
+    if not path.is_file():
+        pytest.skip(f"{path} does not exist")
+    return path
+
+
 @pytest.fixture(scope="session")
 def twinfer_binary():
     path = Path(os.environ.get("TWINFER_BINARY", DEFAULT_BINARY))
@@ -54,20 +62,21 @@ def run_twinfer(twinfer_binary):
 def start_cluster(twinfer_binary, tmp_path_factory):
     """`with start_cluster(pairs=2, round_trip_ms=0, server_set=["pool_bundle_count=4"]) as cluster:`
 
-    Each keyword is a flag of `twinfer cluster up`; a list repeats the flag. Unless the test sets it, the pool has 16
+    Each keyword is a flag of `twinfer cluster up`; a list repeats the flag. By default the pool has 16
     bundles, since filling the deep default pool of a pair without dealers would take CPU time from the other tests.
     """
 
     @contextlib.contextmanager
-    def run_cluster(**flags):
+    def run_cluster(has_default_pool=False, **flags):
         cluster = Cluster(Program(twinfer_binary), tmp_path_factory.mktemp("cluster"))
         arguments = [
             ("--" + name.replace("_", "-"), value)
             for name, values in flags.items()
             for value in (values if isinstance(values, list) else [values])
         ]
+        pool_flags = [] if has_default_pool else ["--server-set", "pool_bundle_count=16"]
         try:
-            with cluster.run_nodes("--server-set", "pool_bundle_count=16", *itertools.chain.from_iterable(arguments)):
+            with cluster.run_nodes(*pool_flags, *itertools.chain.from_iterable(arguments)):
                 yield cluster
         finally:
             cluster.print_logs()

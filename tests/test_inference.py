@@ -33,7 +33,7 @@ def scans(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(start_cluster):
-    with start_cluster(pairs=2) as running_cluster:
+    with start_cluster(pairs=2, has_default_pool=True) as running_cluster:
         yield running_cluster
 
 

@@ -63,3 +63,20 @@ def test_a_cached_lint_pass_applies_to_another_clone_but_to_no_other_input(tmp_p
     for name in ("changed", "changed_again"):
         exit_code, output = lint_project(tmp_path / name, **change)
         assert exit_code == 1 and "-warnings-as-errors]" in output
+
+
+@pytest.mark.parametrize(
+    ("failures", "exit_code", "is_accepted"),
+    [
+        (["own"], 1, True),
+        (["own", "own"], 1, True),
+        (["set-up", "own"], 1, False),
+        (["own"], 134, False),
+        ([], 0, False),
+    ],
+)
+def test_an_expected_failure_accepts_only_its_own_failure(failures, exit_code, is_accepted):
+    output = "".join(f"a_test.cc:1: Failure\nValue of:\n  {failure}\n" for failure in failures) + "[  FAILED  ] own"
+    command = [sys.executable, "-c", f"print({output!r}); raise SystemExit({exit_code})"]
+    result = subprocess.run([REPOSITORY / "tests/expect_failure.py", "of: own", *command])
+    assert (result.returncode == 0) == is_accepted

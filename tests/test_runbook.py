@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY, edit_file, parse_logits, wait_until
+from conftest import REPOSITORY, edit_file, get_release_binary, parse_logits, wait_until
 from gateway_client import create_certificate
 from harness.cluster import Cluster
 from harness.programs import Program
@@ -545,11 +545,39 @@ def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, ru
     assert [gateway["name"] for gateway in wait_until(clients.query_gateways)] == ["ward"]
 
 
-def test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request(fleet, twinfer_binary, tmp_path):
-    """Upgrades from TWINFER_PREVIOUS_BINARY to this build, or without that variable from this build to a mutant."""
+def test_a_rolling_upgrade_from_the_previous_release_loses_no_request(fleet, twinfer_binary, tmp_path):
+    fleet.binary = get_release_binary("0.3.0")
+    fleet.add_pair(1)
+    fleet.sign_pairs()
+    server_names = [f"pair{pair}-party{party}" for pair in (0, 1) for party in (0, 1)]
+    fleet.start_nodes(*server_names, "ward")
+    clients = Clients(fleet, Program(fleet.binary).run_process, tmp_path)
+    certificate, key = map(str, fleet.get_client_flags("status")[3::2])
+    variables = {"MIN_PAIR_COUNT": "1", "MONITOR_CERTIFICATE": certificate, "MONITOR_KEY": key}
+    for name in fleet.node_names:
+        fleet.install_binary(name, twinfer_binary)
+    with clients.load_gateway() as wait_for_results:
+        for name in server_names:
+            wait_until(
+                lambda name=name: fleet.run_section("Upgrade a server", name, False, **variables).returncode == 0, 60
+            )
+            wait_for_results()
+    result = clients.classify_scan()
+    fleet.run_section("Restart a node", "ward")
+    stored_result = fleet.send_gateway_request(f"/v1/requests/{result['request_id']}").json
+    assert (
+        stored_result["logits_fixed_point"]
+        == clients.classify_scan()["logits_fixed_point"]
+        == clients.expected_logits[0]
+    )
+
+
+@pytest.mark.parametrize("version", [None, "0.2.0"])
+def test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request(fleet, twinfer_binary, tmp_path, version):
+    """Upgrades from release `version` to this build, or else from this build to a mutant."""
     new_binary = Path(f"{twinfer_binary}_next_client_protocol")
-    if "TWINFER_PREVIOUS_BINARY" in os.environ:
-        fleet.binary, new_binary = Path(os.environ["TWINFER_PREVIOUS_BINARY"]), twinfer_binary
+    if version:
+        fleet.binary, new_binary = get_release_binary(version), twinfer_binary
     run_previous, run_new = Program(fleet.binary).run_process, Program(new_binary).run_process
     fleet.add_pair(1)
     fleet.start_nodes("pair0-party0", "pair0-party1", "pair1-party0", "pair1-party1", "ward")
@@ -590,7 +618,69 @@ def test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request(fleet,
     wait_until(lambda: run_new("status", *fleet.get_client_flags("status"), check=False).returncode == 0, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pair update never expires")
+@pytest.mark.parametrize("source", ["listed_server", "added_server", "refused_file"])
+def test_a_removed_pair_with_its_former_file_sends_its_gateway_to_the_current_pairs(
+    fleet, run_twinfer, tmp_path, source
+):
+    """The gateway's file lists only pair 0, and so does that of pair 0 unless `source` is "listed_server"."""
+    removed_names, current_names = ([f"pair{pair}-party{party}" for party in (0, 1)] for pair in (0, 1))
+    fleet.sign_pairs()
+    first_text = fleet.cluster_file.read_text()
+    if source == "listed_server":
+        fleet.add_pair(1)
+        fleet.sign_pairs()
+    for name in removed_names:
+        fleet.start_node(name)
+    if source != "listed_server":
+        fleet.add_pair(1)
+        fleet.sign_pairs()
+    if source == "added_server":
+        for name in current_names:
+            fleet.start_node(name)
+        wait_until(lambda: all((fleet.root / name / "data/server/pairs.update").exists() for name in removed_names))
+    fleet.delete_tables("pair0-")
+    fleet.sign_pairs()
+    if source == "added_server":
+        fleet.apply_cluster_file(current_names)
+    elif source == "listed_server":
+        for name in current_names:
+            fleet.start_node(name)
+    else:
+        for name in removed_names:
+            fleet.send_file("editor", "cluster.toml", name)
+            assert fleet.run_section("Apply a cluster file", name, check=False).returncode != 0
+
+    def count_refusals(name):
+        return (fleet.root / name / "log").read_text().count(f"update {fleet.read_serial_number()} omits this server")
+
+    wait_until(lambda: all(map(count_refusals, removed_names)))
+    if source == "refused_file":
+        for name in removed_names:
+            (fleet.root / name / "etc/cluster.toml").write_text(first_text)
+    else:
+        fleet.stop_nodes(*current_names)
+    for name in removed_names:
+        fleet.run_section("Restart a node", name)
+    assert list(map(count_refusals, removed_names)) == [2, 2]
+
+    current_text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(first_text)
+    fleet.start_node("ward")
+    assert "the pair is draining" in run_twinfer("status", *fleet.get_client_flags("status"), check=False).stdout
+    fleet.cluster_file.write_text(current_text)
+    message = f"applied pair update {fleet.read_serial_number()}"
+    wait_until(lambda: message in (fleet.root / "ward/log").read_text())
+    for name in current_names:
+        fleet.start_node(name)
+    clients = Clients(fleet, run_twinfer, tmp_path)
+    assert clients.classify_scan()["logits_fixed_point"] == clients.expected_logits[0]
+
+
+class RemovedPairServesError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RemovedPairServesError, reason="no node's file lists both pairs")
 def test_a_gateway_leaves_a_removed_pair_that_forwards_no_update(fleet, run_twinfer, tmp_path):
     fleet.sign_pairs()
     fleet.start_nodes("pair0-party0", "pair0-party1", "ward")
@@ -600,7 +690,8 @@ def test_a_gateway_leaves_a_removed_pair_that_forwards_no_update(fleet, run_twin
     fleet.sign_pairs()
     fleet.start_nodes("pair1-party0", "pair1-party1")
     scan = (clients.scans / "000.png").read_bytes()
-    assert fleet.send_gateway_request("/v1/models/linear/infer", scan).status != 200
+    if fleet.send_gateway_request("/v1/models/linear/infer", scan).status == 200:
+        raise RemovedPairServesError
 
 
 def test_usage_fails_with_a_cluster_file_that_lacks_a_signed_pair(fleet):
@@ -660,11 +751,9 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     assert query_totals() == (0, 10, 10)
 
 
-@pytest.mark.parametrize("variable", ["TWINFER_RELEASED_BINARY", "TWINFER_PREVIOUS_BINARY"])
-def test_a_release_serves_again_after_an_abandoned_upgrade(variable, twinfer_binary, tmp_path):
-    if variable not in os.environ:
-        pytest.skip(f"{variable} does not name the binary of an earlier release")
-    release, name = Program(Path(os.environ[variable])), "pair0-party0"
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+def test_a_release_serves_again_after_an_abandoned_upgrade(version, twinfer_binary, tmp_path):
+    release, name = Program(get_release_binary(version)), "pair0-party0"
     cluster = Cluster(release, tmp_path / "cluster")
 
     def run_section(title):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pynetdicom
 import pytest
-from conftest import wait_until
+from conftest import get_release_binary, wait_until
 from gateway_client import Gateway, compute_references, select_result, send_http_request
 from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
@@ -361,9 +361,7 @@ def test_configuration_errors_name_their_cause_and_not_the_password(run_twinfer,
 @pytest.fixture
 def previous_gateway(tmp_path):
     """gateway1 of release 0.2.0, which shares its spool with the stopped gateway0."""
-    if "TWINFER_PREVIOUS_BINARY" not in os.environ:
-        pytest.skip("needs a binary of release 0.2.0")
-    release = Program(Path(os.environ["TWINFER_PREVIOUS_BINARY"]))
+    release = Program(get_release_binary("0.2.0"))
     cluster = Cluster(release, tmp_path / "cluster")
     (scan,) = write_scans(tmp_path / "scans", 1).iterdir()
     with start_postgres() as postgres:

@@ -6,7 +6,7 @@ import sys
 
 from jobs.graph import REPOSITORY, Job, Runner
 from jobs.report import report_run
-from jobs.stages import Stages, create_configure_job
+from jobs.stages import Stages, create_configure_job, list_earlier_release_jobs
 
 # The preset and the description of each stage.
 STAGES = {
@@ -68,7 +68,8 @@ def main() -> int:
     presets = list(dict.fromkeys(STAGES[stage][0] for stage in arguments.stages))
     passed_jobs = runner.run_phase("configure", [create_configure_job(preset) for preset in presets])
     presets = [preset for preset in presets if f"configure/{preset}" in passed_jobs]
-    passed_jobs = runner.run_phase("build", factory.list_build_jobs(presets))
+    release_jobs = list_earlier_release_jobs() if "system" in arguments.stages else []
+    passed_jobs = runner.run_phase("build", [*factory.list_build_jobs(presets), *release_jobs])
     if not arguments.build_only:
         # After a failed build, a preset's executables may be missing or outdated.
         stages = [stage for stage in arguments.stages if f"build/{STAGES[stage][0]}" in passed_jobs]

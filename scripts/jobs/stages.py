@@ -38,6 +38,13 @@ MAX_CLANG_TIDY_JOB_COUNT = 64
 PYTEST_DURATION_S = 1000
 DURATION_PER_COST_S = 100  # The CMake files give slow tests a COST of 1 to 3.
 FUZZ_CORPUS = REPOSITORY / "build/fuzz/corpus"
+# The releases that the upgrade tests run.
+RELEASE_COMMITS = {
+    "0.1.0": "422826b4f8df9886367841512139e7209953037e",
+    "0.2.0": "c8690a84190b45872485dee502bdc0752b608535",
+    "0.3.0": "3829d1923717d608b49bdca75c219bb22be2ef2c",
+}
+RELEASE_BUILD_PROCESS_COUNT = 4
 
 
 def call_shell_function(name: str, *arguments: object) -> list[object]:
@@ -82,6 +89,16 @@ def create_configure_job(preset: str) -> Job:
 def create_build_job(preset: str, targets: Sequence[str], process_count: int, core_count: int) -> Job:
     command = ["ninja", "-C", f"build/{preset}", "-k", 0, "-j", process_count, *targets]
     return Job(f"build/{preset}", command, core_count, memory_gib=2 * process_count)
+
+
+def list_earlier_release_jobs() -> list[Job]:
+    """Omits a release that the clone's history lacks, whose tests are then skipped."""
+    count = RELEASE_BUILD_PROCESS_COUNT
+    return [
+        Job(f"build/{version}", call_shell_function("build_release", version, commit, count), 1, 2 * count, 300)
+        for version, commit in RELEASE_COMMITS.items()
+        if subprocess.run(["git", "cat-file", "-e", commit], cwd=REPOSITORY).returncode == 0
+    ]
 
 
 def list_ctest_jobs(preset: str, *ctest_filter: str, stage: str = "") -> list[Job]:
