@@ -50,6 +50,7 @@ class PointFunctionGate final : public Gate {
 
   const GateCost& get_cost() const override { return gate_->get_cost(); }
   // The inner gate's state, and then the party's first message.
+  uint64_t compute_checksum() const override { return 0; }  // No plan holds this gate.
   size_t get_state_bytes_per_block() const override {
     return gate_->get_state_bytes_per_block() + get_message_bytes(0);
   }

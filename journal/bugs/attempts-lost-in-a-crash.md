@@ -12,6 +12,6 @@ files stall and both crash. The ledger, whose records precede every scan, still 
 
 **Rejected.** Counting at the acceptance hides the sync behind the scan, and bills the attempts that fail.
 
-**Cost.** One sync per batch on the scan's path. COST
+**Cost.** One sync per batch on the scan's path.
 
 **Test.** `AnAttemptCountsAfterAnImmediateCrashOfBothServers`, which was an expected failure, `UsageIsExactUnderRandomFaults` and `AStalledWriteDelaysAnOutputByOneSecond`.

@@ -27,7 +27,7 @@ repeats the sum hundreds of times per scan. Checking the code after each batch w
 share of another result, so no later party can tell. Repeating each task or authenticating the shares moves that last instruction, at twice the cost, and keeps it. Also unchecked are smaller things that wait: the vectors that the closures of linear steps own,
 pointers, the executable's constants, libraries, and up to 1 s of results after a flip in the code. Canaries find such a fault if it lasts.
 
-**Cost.** COST A breakpoint or uprobe in a running node now aborts it.
+**Cost.** A breakpoint or uprobe in a running node now aborts it.
 
 **Test.** `src/protocol/plan_checksum_test.cc`, `AFlippedBitInAPlanAbortsItsServerBeforeAResult`, `AFlippedBitInAWaitingOutputShareGivesNoWrongResult` and `test_a_node_stops_after_a_bit_flip_in_its_machine_code`.
 The mutants `unchecked_output`, `unchecked_draft` and `one_mask_for_both_wide_factors` cover protections that had no test.
