@@ -307,7 +307,11 @@ def test_erasure_names_the_last_version_of_an_image_that_was_corrected_with_a_ne
         send_scan(gateway, correction)
         gateway.pacs.index.replace_instance(first, correction)
     (dropped_id,) = drop_deferred_reports(gateway)
-    erase_patient_and_named_request(gateway, "HOLDER", dropped_id)
+    if keyword == "PixelData":
+        erase_patient_and_named_request(gateway, "HOLDER", dropped_id)
+    else:  # It has the correction's pixels, so the erasure includes it.
+        assert dropped_id in [request["request_id"] for request in run_command(gateway, "erase", patient_id="HOLDER")]
+        assert run_command(gateway, "find", request_id=dropped_id) == []
 
 
 def drop_deferred_report(gateway, scan):

@@ -1,10 +1,13 @@
 """An HL7 message can only raise a priority, follows its study's earlier ones, and is retracted if it is wrong."""
 
+import json
 import threading
+import time
 
 import pytest
 from conftest import edit_file, wait_until
 from gateway_client import Gateway
+from harness.dicom_files import encode_dataset
 from harness.dicom_peers import Orthanc
 from hl7_receiver import (
     Hl7Receiver,
@@ -17,10 +20,10 @@ from hl7_receiver import (
     validate_message,
 )
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
-from pydicom import uid
+from pydicom import Dataset, uid
 from small_models import compile_linear_model
 from spool_operations import SKIPPED, end_restore, refuse_all_reports, send_scan
-from test_gateway_corrections import run_command
+from test_gateway_corrections import create_note, run_command
 from test_gateway_resends import change_scan
 from test_hl7 import LABEL, list_settings, model, wait_for_status
 from test_orthanc_corrections import Site as OrthancSite
@@ -281,18 +284,177 @@ def wait_for_queued_retractions(site):
         wait_until(lambda moved=moved: site.receiver.find_retractions(moved), 120)
 
 
-class MissingRetractionError(Exception):
-    pass
+def acknowledge_alert(site, scan, expected_detail):
+    def get_recheck():
+        return site.find_request(scan).get("recheck", {})
+
+    wait_until(lambda: expected_detail in get_recheck().get("alert_detail", ""), 120)
+    path = f"/v1/reports/{site.find_request(scan)['request_id']}/acknowledge"
+    assert site.gateway.send_request(path, method="POST").status == 200
+    wait_for_queued_retractions(site)
+    assert get_recheck()["alert"] is None
 
 
-@pytest.mark.xfail(raises=MissingRetractionError, strict=True, reason="the PACS confirms no refused correction")
-def test_result_is_retracted_after_an_ineligible_correction_into_another_order(site):
+@pytest.mark.parametrize("changes_study", [False, True])
+def test_result_is_retracted_after_an_ineligible_correction_into_another_order(site, changes_study):
+    original = site.read_message(positive := site.send_first_image(AccessionNumber="A1"))
+    order = {"AccessionNumber": "A2", "StudyInstanceUID": uid.generate_uid() if changes_study else site.study_uid}
+    site.index.move_study(site.study_uid, **order)
+    assert send_scan(site.gateway, change_scan(positive, BodyPartExamined="KNEE", **order)) == SKIPPED
+    check_retraction(site, original)
+
+
+def test_order_that_only_the_pacs_changes_raises_an_alert(site):
     positive = site.send_first_image(AccessionNumber="A1")
     site.index.move_study(site.study_uid, AccessionNumber="A2")
-    assert send_scan(site.gateway, change_scan(positive, AccessionNumber="A2", BodyPartExamined="KNEE")) == SKIPPED
+    acknowledge_alert(site, positive, "another order")
+    assert not site.receiver.find_retractions(positive)
+
+
+def test_ineligible_correction_that_the_pacs_cannot_show_raises_an_alert(site):
+    positive = site.send_first_image()
+    assert send_scan(site.gateway, change_scan(positive, BodyPartExamined="KNEE")) == SKIPPED
+    acknowledge_alert(site, positive, "the model excludes a correction")
+
+
+def test_study_answer_from_another_image_changes_no_order(site):
+    site.send_retake(AccessionNumber="A1")
+    site.queue_image(positive := site.create_image("positive", AccessionNumber="A2"))
+    with site.index.lock:  # The last image gives the STUDY answer.
+        site.index.add_instances(positive, site.create_image("negative", AccessionNumber="A1"))
+    assert get_field(site.read_message(positive), "OBR", 18) == "A2"
     wait_for_queued_retractions(site)
-    if not site.receiver.find_retractions(positive):
-        raise MissingRetractionError
+    assert site.find_request(positive).get("recheck", {}).get("alert") is None
+
+
+def describe_accession_issuer(name):
+    return {"IssuerOfAccessionNumberSequence": [change_scan(Dataset(), LocalNamespaceEntityID=name)]}
+
+
+@pytest.mark.parametrize(
+    ("former_order", "order"),
+    [
+        [{"PlacerOrderNumberImagingServiceRequest": number} for number in ("PL1", "PL2")],
+        [describe_accession_issuer(name) | {"AccessionNumber": "A1"} for name in ("NORTH", "SOUTH")],
+    ],
+    ids=["placer", "issuer"],
+)
+def test_retraction_precedes_a_correction_that_keeps_the_accession_number(site, former_order, order):
+    original = site.read_message(positive := site.send_first_image(**former_order))
+    site.send_image(change_scan(positive, **order))
+    assert list(map(is_retraction, site.receiver.find_messages(positive))) == [False, True, False]
+    check_retraction(site, original)
+
+
+def test_refused_retraction_does_not_follow_a_correction_that_keeps_the_accession_number(site):
+    positive = site.send_first_image(PlacerOrderNumberImagingServiceRequest="PL1")
+    request_id = site.find_request(positive)["request_id"]
+    refuse_retractions(site)
+    site.send_image(change_scan(positive, PlacerOrderNumberImagingServiceRequest="PL2"))
+
+    def get_alert():
+        return run_command(site.gateway, "find", request_id=request_id)[0].get("recheck", {}).get("alert")
+
+    wait_until(lambda: get_alert() == "copy_orphaned", 120)
+    assert not is_retraction(site.receiver.find_messages(positive)[-1])
+
+
+def refuse_retractions(site):
+    site.receiver.create_response = lambda message: format_acknowledgement(
+        get_control_id(message), "AE" if is_retraction(message) else "AA"
+    )
+
+
+def test_result_is_retracted_once_its_refused_correction_is_dropped(private_site):
+    site = private_site
+    site.gateway.pacs.allow_retrieval()
+    original = site.read_message(positive := site.send_first_image())
+    site.receiver.create_response = lambda message: format_acknowledgement(get_control_id(message), "AE")
+    site.gateway.store_scans([change_scan(positive, PixelData=site.create_image("negative").PixelData)])
+    wait_until(lambda: len(site.receiver.find_messages(positive)) >= 5, 120)
+    retraction_count = len(site.receiver.find_retractions(positive))
+    path = f"/v1/reports/{site.find_request(positive)['request_id']}/drop"
+    assert site.gateway.send_request(path, method="POST").status == 200
+    wait_until(lambda: len(site.receiver.find_retractions(positive)) > retraction_count, 120)
+    check_retraction(site, original)
+
+
+def test_erasure_keeps_a_request_until_its_retraction_is_acknowledged(site):
+    original = site.read_message(positive := site.send_first_image(AccessionNumber="A1"))
+    refuse_retractions(site)
+    site.index.move_study(site.study_uid, AccessionNumber="A2")
+    site.send_image(change_scan(positive, AccessionNumber="A2"))
+    selector = json.dumps({"study_instance_uid": site.study_uid})
+    response = site.gateway.send_request("/v1/requests/erase", selector)
+    assert (response.status, b"retraction" in response.body) == (503, True)
+    assert len(run_command(site.gateway, "find", study_instance_uid=site.study_uid)) == 2
+    site.receiver.create_response = site.receiver.accept_message
+    wait_until(lambda: site.gateway.send_request("/v1/requests/erase", selector).status == 200, 120)
+    check_retraction(site, original)
+
+
+def test_erasure_first_retracts_a_result_whose_correction_has_no_message_yet(site):
+    original = site.read_message(positive := site.send_first_image(PatientID="WRONG-ERASED", AccessionNumber="A1"))
+    order = {"AccessionNumber": "A2", "StudyInstanceUID": uid.generate_uid()}
+    site.queue_image(change_scan(positive, PatientID="NOT-IN-THE-PACS", **order))
+    site.index.move_study(site.study_uid, PatientID="RIGHT", **order)
+    selector = json.dumps({"patient_id": "WRONG-ERASED"})
+    wait_until(lambda: site.gateway.send_request("/v1/requests/erase", selector).status == 200, 120)
+    assert site.receiver.find_retractions(positive)
+    check_retraction(site, original)
+
+
+def test_result_is_retracted_after_a_note_with_a_long_list(site):
+    unlisted = site.send_first_image()
+    original = site.read_message(positive := site.send_first_image())
+    listed_uids = [*(uid.generate_uid() for _ in range(2000)), positive.SOPInstanceUID]
+    note = encode_dataset(create_note(positive, "113037", listed_uids))
+    site.gateway.send_request("/dicomweb/studies", note, {"Content-Type": "application/dicom"})
+    check_retraction(site, original)
+    wait_for_queued_retractions(site)
+    assert not site.receiver.find_retractions(unlisted)
+
+
+def test_restore_retracts_neither_a_replaced_nor_an_unsent_result(private_site):
+    site = private_site
+    site.gateway.pacs.allow_retrieval()
+    site.queue_image(unsent := site.create_image("positive"))
+    assert send_scan(site.gateway, change_scan(unsent, ViewPosition="LL")) == SKIPPED
+    site.send_image(negative := site.create_image("negative"))
+    site.queue_image(correction := change_scan(negative, PixelData=site.create_image("positive").PixelData))
+    site.gateway.wait_for_outcomes()
+    backup_directory = back_up_spool(site.gateway)
+    site.gateway.cluster.restart_node("gateway0")
+    site.release_image(correction)
+    earlier_count = len(site.receiver.find_messages(negative))
+    restore_spool(site.gateway, backup_directory)
+
+    def count_retracted_requests():
+        requests = run_command(site.gateway, "find", study_instance_uid=site.study_uid)
+        return sum(bool(request.get("recheck", {}).get("rejected_instance_uids")) for request in requests)
+
+    wait_until(count_retracted_requests, 120)
+    time.sleep(3)  # Several rounds of the retractions.
+    end_restore(site.gateway)
+    site.gateway.send_request("/v1/reports/release", method="POST")
+    site.read_message(correction)
+    wait_for_queued_retractions(site)
+    assert not any(map(is_retraction, site.receiver.find_messages(negative)[earlier_count:]))
+    assert site.receiver.find_messages(unsent) == []
+
+
+def test_resubmission_keeps_the_destinations_of_its_sender(private_site):
+    site = private_site
+    site.gateway.pacs.allow_retrieval()
+    edit_file(site.gateway.config_file, r"backfill_ae_titles = \[", "backfill_ae_titles = ['PACS', ")
+    site.restart_gateway(r"\[hl7\]", "[hl7]\ncalling_ae_titles = ['PACS']")
+    site.gateway.store_scans([scan := site.create_image("positive")])
+    site.index.remove_instances(site.gateway.pacs.wait_for_report(scan))
+    wait_until(lambda: site.find_request(scan)["report"]["status"] == "delivered", 120)
+    former_id = site.find_request(scan)["request_id"]
+    site.gateway.store_scans([scan])
+    wait_until(lambda: site.find_request(scan)["request_id"] != former_id, 120)
+    assert "hl7" not in site.find_request(scan).get("destinations", {})
 
 
 def test_result_is_retracted_once_its_image_has_another_order(site):

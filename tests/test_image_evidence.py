@@ -248,14 +248,15 @@ def test_rejected_original_stops_no_report_of_its_copy(site, note_receiver):
     deliver_scan(site, create_corrected_copy(original))
 
 
-def test_note_with_a_long_list_raises_an_alert_that_a_person_ends(site):
+def test_note_with_a_long_list_retracts_only_the_listed_image(site):
     deliver_scan(site, scan := create_patient_scan())
-    archive_note(site, scan, "113037", scan.SOPInstanceUID, *(uid.generate_uid() for _ in range(24)))
-    wait_until(lambda: "a long list" in get_recheck(site, scan).get("alert_detail", ""), 60)
-    request_id = list_requests(site, scan)[0]["request_id"]
-    assert site.gateway.send_request(f"/v1/reports/{request_id}/acknowledge", b"").status == 200
+    (report,) = read_instances(site, scan, "SR")
+    unlisted = change_scan(scan, SOPInstanceUID=uid.generate_uid(), PixelData=create_patient_scan().PixelData)
+    deliver_scan(site, unlisted)
+    archive_note(site, scan, "113037", *(uid.generate_uid() for _ in range(24)), scan.SOPInstanceUID)
+    wait_for_retraction(site, scan, report)
     wait_for_rechecks(site)
-    assert [get_recheck(site, scan)[key] for key in ("alert", "rejected_instance_uids")] == [None, []]
+    assert get_recheck(site, unlisted) == {}
 
 
 CORRECTIONS = {

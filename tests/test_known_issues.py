@@ -43,6 +43,7 @@ SLOW_SCRIPTS = sorted(
     path for path in REPOSITORY.glob("tests/known_issues/*/*.py") if not path.stem.endswith(("_support", "_site"))
 )
 FIXED_SLOW_SCRIPTS = {
+    "backfill_correction_delays_failure",
     "client_misses_surviving_pairs",
     "dealer_plan_cache_thrashes",
     "download_counts_as_silence",

@@ -169,15 +169,30 @@ def test_erased_picture_is_refused_under_its_patient_id_until_its_lift(gateway):
     assert upload_picture("ERASED").status == 202
 
 
-@pytest.mark.xfail(strict=True, raises=IncompleteErasureError, reason="the copy may be the right patient's")
 def test_erasure_includes_the_image_under_a_former_patient_and_other_uids(gateway):
     gateway.store_scans([former := create_scan(PatientID="FORMER")])
     assert deliver_reports(gateway) == ["FORMER"]
     gateway.pacs.index.replace_instance(former, correction := assign_new_uids(former, PatientID="ERASED"))
     gateway.store_scans([correction])
     assert len(run_command(gateway, "erase", patient_id="ERASED")) >= 1
-    if count_matches(gateway, "FORMER") > 0:
-        raise IncompleteErasureError
+    assert count_matches(gateway, "FORMER") == 0
+
+
+@pytest.mark.parametrize("kind", ["kept_source", "unconfirmed_copy", "undelivered_original", "merged_original"])
+def test_erasure_keeps_a_copy_that_may_be_another_patients(gateway, kind):
+    index = gateway.pacs.index
+    index.receives_sent_images = kind != "undelivered_original"
+    gateway.store_scans([other := create_scan(PatientID="OTHER")])
+    if index.receives_sent_images:
+        assert deliver_reports(gateway) == ["OTHER"]
+    if kind == "unconfirmed_copy":
+        index.remove_instances(other)
+    elif kind == "merged_original":
+        index.move_study(other.StudyInstanceUID, PatientID="MERGED")
+    index.receives_sent_images = kind != "unconfirmed_copy"
+    gateway.store_scans([assign_new_uids(other, PatientID="ERASED")])
+    assert len(run_command(gateway, "erase", patient_id="ERASED")) == 1
+    assert count_matches(gateway, "OTHER") == 1
 
 
 @pytest.mark.xfail(strict=True, raises=IncompleteErasureError, reason="no copy of the tombstone is left")

@@ -12,6 +12,7 @@ import threading
 import pydicom
 import pytest
 from conftest import edit_file, wait_until
+from harness import pacs_index
 from harness.dicom_files import encode_dataset
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, MockPacs, ReportingGateway, create_scan, start_reporting_gateway
 from openapi_schema_validator import OAS30Validator
@@ -19,7 +20,7 @@ from pydicom import uid
 from small_models import compile_linear_model
 from spool_operations import list_hold_causes, store_scan
 from test_former_requests import DATA_DIRECTORY, MISFILED_SCANS
-from test_gateway_corrections import erase_named_request, reject_associations
+from test_gateway_corrections import create_note, erase_named_request, reject_associations
 from test_gateway_page import read_texts
 from test_gateway_resends import INELIGIBLE, change_scan
 from test_pacs_overlays import assert_conformance
@@ -190,22 +191,69 @@ def test_briefly_absent_image_keeps_its_report(start_gateway):
         assert list_notes(gateway, scan) == []
 
 
-class MisfiledWithoutAlertError(Exception):
-    """Distinguishes an expected failure from a failure of its set-up."""
+@pytest.mark.parametrize("kind", ["moved_series", "new_uids", "no_time", "moved_study", "resend"])
+def test_correction_after_the_expiry_is_alerted(run_twinfer, start_cluster, model, kind):
+    def has_requests():
+        return gateway.send_request("/v1/status").json["recent_requests"]
 
-
-@pytest.mark.xfail(strict=True, raises=MisfiledWithoutAlertError, reason="the expiry deletes the image's identifiers")
-def test_correction_after_the_expiry_is_alerted(run_twinfer, start_cluster, model):
     settings = [*SETTINGS, "result_retention_hours=0.0001"]
     with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as gateway:
-        submit_scan(gateway, scan := create_patient_scan())
-        gateway.pacs.wait_for_report(scan)
-        wait_until(lambda: not gateway.send_request("/v1/status").json["recent_requests"], 120)
-        submit_scan(gateway, correction := move_series(gateway, scan))
+        times = {"AcquisitionDateTime": "" if kind == "no_time" else "20240301101533"}
+        submit_scan(gateway, scan := create_patient_scan(**times))
+        report = gateway.pacs.wait_for_report(scan)
+        wait_until(lambda: not has_requests(), 120)
+        changes = {} if kind == "resend" else {"PatientID": "RIGHT", "StudyInstanceUID": uid.generate_uid()}
+        correction = change_scan(
+            scan, **changes, **({"SOPInstanceUID": uid.generate_uid()} if kind == "new_uids" else {})
+        )
+        if kind == "moved_study":
+            gateway.pacs.index.move_study(scan.StudyInstanceUID, **changes)
+        gateway.pacs.index.replace_instance(scan, correction)
+        submit_scan(gateway, correction)
         gateway.pacs.wait_for_report(correction)
-        wait_until(lambda: list_alerts(gateway) or not gateway.send_request("/v1/status").json["recent_requests"], 120)
-        if not list_alerts(gateway):
-            raise MisfiledWithoutAlertError
+        wait_until(lambda: list_alerts(gateway) or not has_requests(), 120)
+        expected_uids = [] if kind in ("moved_study", "resend") else [[report.SOPInstanceUID]]
+        assert [alert["recheck"]["misfiled_instance_uids"] for alert in list_alerts(gateway)] == expected_uids
+        for alert in list_alerts(gateway):
+            assert gateway.send_request(f"/v1/reports/{alert['request_id']}/acknowledge", b"").status == 200
+        wait_until(lambda: not has_requests(), 120)
+
+
+def test_misfiled_report_with_changed_uids_is_alerted(gateway, monkeypatch):
+    monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", [*pacs_index.IMAGE_KEYWORDS, "SeriesDescription"])
+    scan = deliver_scan(gateway)
+    for result in gateway.pacs.find_reports(scan):
+        uids = {"SeriesInstanceUID": uid.generate_uid(prefix=None), "SOPInstanceUID": uid.generate_uid()}
+        gateway.pacs.index.replace_instance(result, change_scan(result, **uids))
+    move_series(gateway, scan)
+    wait_for_recheck(gateway, scan, lambda state: "changed UIDs" in state["alert_detail"])
+
+
+def test_body_part_that_only_the_pacs_corrects_is_retracted_without_a_retrieval(gateway, monkeypatch):
+    monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", [*pacs_index.IMAGE_KEYWORDS, "BodyPartExamined"])
+    scan = deliver_scan(gateway)
+    gateway.pacs.index.replace_instance(scan, change_scan(scan, BodyPartExamined="KNEE"))
+    wait_until(lambda: list_notes(gateway, scan), 120)
+
+
+@pytest.mark.parametrize("kind", ["pixels", "note"])
+def test_correction_after_a_merge_is_alerted(run_twinfer, start_cluster, model, kind):
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, SETTINGS, model=model) as gateway:
+        gateway.pacs.allow_retrieval()
+        gateway.store_scans([scan := create_patient_scan()])
+        wait_for_delivery(gateway, scan)
+        with gateway.pacs.index.lock:
+            gateway.pacs.index.move_study(scan.StudyInstanceUID, PatientID="MERGED")
+            gateway.pacs.index.add_instances(merged := change_scan(scan, PatientID="MERGED"))
+        assert wait_for_recheck(gateway, scan, lambda state: state["is_orphaned"])["alert"] is None
+        request_id = find_request(gateway, scan)["request_id"]
+        if kind == "pixels":
+            gateway.store_scans([change_scan(merged, PixelData=create_patient_scan().PixelData)])
+        else:
+            note = encode_dataset(create_note(merged, "113037", [scan.SOPInstanceUID]))
+            gateway.send_request("/dicomweb/studies", note, {"Content-Type": "application/dicom"})
+        (alert,) = wait_until(lambda: list_alerts(gateway), 120)
+        assert (alert["request_id"], alert["recheck"]["alert"]) == (request_id, "image_absent")
 
 
 def test_study_with_a_match_for_each_location_gets_its_note(gateway, monkeypatch):
@@ -471,6 +519,18 @@ def test_erasure_names_the_delivered_original_of_a_secondary_capture(gateway):
     erase_named_request(gateway, request_id)
     assert not send_command(gateway, "find", patient_id=scan.PatientID)["requests"]
     assert find_request(gateway, unrelated_scan)["status"] == "succeeded"
+
+
+def test_erasure_compares_the_view_and_the_notes(start_gateway):
+    with start_gateway() as gateway:
+        lateral_scan, rejected_scan = deliver_scan(gateway), deliver_scan(gateway)
+        wait_until(lambda: gateway.get_metric('dicom_rechecks_total{outcome="confirmed"}') >= 2, 60)
+        gateway.pacs.index.replace_instance(lateral_scan, change_scan(lateral_scan, ViewPosition="LL"))
+        note = encode_dataset(create_note(rejected_scan, "113037", [rejected_scan.SOPInstanceUID]))
+        gateway.send_request("/dicomweb/studies", note, {"Content-Type": "application/dicom"})
+        for scan in (lateral_scan, rejected_scan):
+            (request,) = send_command(gateway, "erase", patient_id=scan.PatientID)["requests"]
+            assert request["recheck"]["alert"] == "image_absent"
 
 
 def test_erasure_rechecks_its_requests_or_says_that_it_could_not(start_gateway):

@@ -11,7 +11,8 @@ from harness.dicom_peers import Orthanc, reserve_port, run_dcmtk, run_server
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 from small_models import compile_linear_model
 from spool_operations import store_scan
-from test_gateway_corrections import list_reports, run_command
+from test_delayed_messages import assign_new_uids
+from test_gateway_corrections import create_note, list_reports, run_command
 from test_gateway_resends import change_scan
 from test_study_from_pacs import ARCHIVE_CONFIGURATION
 
@@ -67,6 +68,24 @@ def test_uncorrected_scan_gets_its_report_across_a_restart(
             assert list_reports(gateway, "/misfiled") + list_reports(gateway, "/unchecked") == []
 
 
+def test_copy_is_found_in_a_pacs_that_returns_no_acquisition_time(start_cluster, model, tmp_path):
+    port, start_pacs = create_dcmqrscp(tmp_path, allows_retrieval=True)
+    settings = [f"dicom.reports.address=127.0.0.1:{port}", "dicom.reports.ae_title=ARCHIVE"]
+    times = {"StudyDate": "20240301", "StudyTime": "101500", "AcquisitionDateTime": "20240301101533"}
+    scans = [original := create_scan(PatientID="FORMER", **times), assign_new_uids(original, PatientID="RIGHT")]
+    paths = [write_dataset(scan, tmp_path / f"{scan.PatientID}.dcm") for scan in scans]
+    with (
+        start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
+        start_pacs(),
+    ):
+        cluster.publish_model(model)
+        gateway = Gateway(cluster)
+        gateway.pacs = None
+        assert run_dcmtk("storescu", "--aetitle", "TWINFER", "--call", "ARCHIVE", "127.0.0.1", port, *paths)[0] == 0
+        assert store_scan(gateway, original) == 200
+        wait_for_cause(gateway, "exposure under another patient")
+
+
 @pytest.fixture
 def gateway(run_twinfer, start_cluster, model):
     """Its PACS allows one association at a time."""
@@ -111,3 +130,27 @@ def test_only_a_correction_is_retrieved_and_a_contradiction_outlasts_a_refusal(r
     pacs.retrieval_status = SUCCESS
     gateway.send_request("/v1/reports/retry", b"")
     wait_until(lambda: len(pacs.stored_reports) == 2, 120)
+
+
+def test_failed_retrieval_of_a_note_defers_the_report(gateway):
+    gateway.pacs.allow_retrieval()
+    gateway.pacs.retrieval_status = 0xA702
+    scan = create_scan()
+    gateway.pacs.index.add_instances(change_scan(create_note(scan, "113037", [scan.SOPInstanceUID]), Modality="KO"))
+    gateway.store_scans([scan])
+    wait_for_cause(gateway, "C-GET with status A702")
+    gateway.pacs.retrieval_status = SUCCESS
+    wait_for_cause(gateway, "a rejection note")
+    assert gateway.pacs.stored_reports == []
+
+
+def test_index_of_the_pacs_reverts_no_correction(gateway):
+    pacs = gateway.pacs
+    pacs.allow_retrieval()
+    gateway.store_scans([scan := create_scan(AccessionNumber="A1", PatientName="Alder^Ann")])
+    pacs.wait_for_report(scan)
+    pacs.index.receives_sent_images = False
+    pacs.files[scan.SOPInstanceUID] = correction = change_scan(scan, AccessionNumber="A2", PatientName="Alder^Anna")
+    gateway.store_scans([correction])
+    (report,) = wait_until(lambda: pacs.stored_reports[1:], 120)
+    assert (report.AccessionNumber, report.PatientName) == ("A2", "Alder^Anna")

@@ -52,7 +52,7 @@ struct DicomAttributes {
   std::string document_title;    // The code sequence that tells a rejection note from other key object selections.
   std::string acquisition_time;  // YYYYMMDDHHMMSS with an optional UTC offset, or empty.
   std::string patient_identity_removed;
-  // The instances that a document refers to, separated by backslashes. kAllInstances if they are too many.
+  // The instances that a document refers to, separated by backslashes.
   std::string evidence_uids;
   // The rest is empty where the file has a value that is too long, or one in a sequence that is not ASCII.
   std::string series_number;

@@ -93,8 +93,9 @@ void DeliveryService::monitor_backlogs(const std::stop_token& stop_token) {
 }
 
 std::vector<RecheckedRequest> DeliveryService::recheck_requests(std::vector<RecheckedRequest> requests,
-                                                                std::string patient_id) {
-  return rechecker_ ? rechecker_->recheck_requests(std::move(requests), std::move(patient_id)) : std::move(requests);
+                                                                std::string patient_id, bool is_final) {
+  return rechecker_ ? rechecker_->recheck_requests(std::move(requests), std::move(patient_id), is_final)
+                    : std::move(requests);
 }
 
 Result<std::optional<Duration>> DeliveryService::read_max_recheck_age() {

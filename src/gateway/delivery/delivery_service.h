@@ -29,9 +29,11 @@ class DeliveryService {
   // Does nothing without a PACS. The references outlive this object.
   Status start_threads(RequestService& service, DicomIntake& intake);
   // See ReportRechecker::recheck_requests(). Returns `requests` unchanged without a PACS. Thread-safe.
-  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id);
+  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id,
+                                                 bool is_final);
   // See RecheckSchedule::read_max_recheck_age(). Absent without a PACS. Thread-safe.
   Result<std::optional<Duration>> read_max_recheck_age();
+  bool can_recheck() const { return rechecker_ != nullptr; }
   bool has_destination(const std::string& name) const;
 
  private:

@@ -7,20 +7,21 @@
 namespace twinfer::gateway {
 namespace {
 
-// With more studies of one date and time, that time is a placeholder, and each report would query them all.
+// With more studies of one date and time, that time is absent or a placeholder, and each report would query them all.
 constexpr size_t kMaxSimultaneousStudyCount = 16;
 
 // The hierarchical model has no query by an instance's time, and a copy keeps its study's.
 Result<QueryMatches> find_simultaneous_studies(PacsClient& client, const wire::ImageIdentifiers& image,
                                                std::chrono::seconds timeout) {
-  const bool has_time =
-      !image.study_date().empty() && image.study_time().find_first_not_of("0.:") != std::string::npos &&
-      (image.study_date() + image.study_time()).find_first_not_of("0123456789.:") == std::string::npos;
-  if (!has_time || image.modality().empty() || !client.offers_retrieval()) {
+  const auto is_specific = [](const std::string& value) {
+    return value.find_first_not_of("0.:") != std::string::npos &&
+           value.find_first_not_of("0123456789.:") == std::string::npos;
+  };
+  if (!is_specific(image.study_date()) || image.modality().empty() || !client.offers_retrieval()) {
     return QueryMatches();
   }
   const QueryKeys keys = {{DCM_StudyDate, image.study_date()},
-                          {DCM_StudyTime, image.study_time()},
+                          {DCM_StudyTime, is_specific(image.study_time()) ? image.study_time() : ""},
                           {DCM_StudyInstanceUID, ""},
                           {DCM_ModalitiesInStudy, ""}};
   TWINFER_ASSIGN_OR_RETURN(QueryMatches studies, query_optional_evidence(client, "STUDY", keys, timeout));
@@ -32,7 +33,7 @@ Result<QueryMatches> find_simultaneous_studies(PacsClient& client, const wire::I
   return studies;
 }
 
-// The instances of `study` with the modality and the exposure time of `image`.
+// The instances of `study` with the modality of `image`, unless they have another exposure time.
 Result<std::vector<InstanceUids>> list_simultaneous_images(PacsClient& client, DcmDataset& study,
                                                            const wire::ImageIdentifiers& image,
                                                            std::chrono::seconds timeout) {
@@ -49,7 +50,10 @@ Result<std::vector<InstanceUids>> list_simultaneous_images(PacsClient& client, D
     TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_optional_evidence(client, "IMAGE", keys, timeout));
     for (const std::unique_ptr<DcmDataset>& match : matches) {
       const imaging::DicomAttributes answer = imaging::read_attribute_fields(*match);
-      if (get_exposure_time(answer) == image.exposure_time() && !answer.sop_instance_uid.empty()) {
+      // The keys of the times are optional, and the content's time may differ from the acquisition's.
+      const bool has_time =
+          image.has_acquisition_time_s() ? !answer.acquisition_time.empty() : !get_exposure_time(answer).empty();
+      if ((!has_time || get_exposure_time(answer) == image.exposure_time()) && !answer.sop_instance_uid.empty()) {
         candidates.push_back({study_uid, series_uid, answer.sop_instance_uid});
       }
     }

@@ -4,7 +4,6 @@
 
 #include "gateway/delivery/patient_query.h"
 #include "gateway/rendering/report.h"
-#include "gateway/spool/retraction_queue.h"
 #include "imaging/dicom/attribute_fields.h"
 
 namespace twinfer::gateway {
@@ -68,10 +67,18 @@ class Hl7Client final : public DestinationClient {
     const ModelFindings findings = merge_findings(
         report.site_findings, get_model_findings(context_.config.findings, record.version->manifest.name));
     const wire::Hl7Subject subject = create_hl7_subject(image);
-    if (!check_queue_status(queue_retractions_of_former_orders(context_.database, record, subject))) {
+    const auto retractions = queue_retractions_of_former_orders(context_.database, record, subject);
+    if (!check_queue_status(retractions.is_ok() ? Status() : retractions.get_error())) {
       return false;
     }
     is_suspended_ = false;
+    for (const DueRetraction& retraction : *retractions) {
+      TWINFER_RETURN_IF_ERROR(receiver_.ensure_connection());
+      if (!receiver_.attempt_retraction(retraction, confirmed.response_timeout)) {
+        check_queue_status(context_.queue.release_report(report));  // It is due once its study's lease has ended.
+        return false;
+      }
+    }
     TWINFER_RETURN_IF_ERROR(receiver_.ensure_connection());  // Before `timing`, since a TLS handshake may block.
     const MessageTiming timing(confirmed.response_timeout);
     const Result<std::optional<WorklistPriority>> priority = context_.queue.start_message(
@@ -117,6 +124,39 @@ Status Hl7Connection::send_message(std::string_view message, const std::string& 
   return status;
 }
 
+Result<bool> Hl7Connection::send_retraction(const DueRetraction& retraction, Duration timeout) {
+  const MessageTiming timing(timeout);
+  TWINFER_ASSIGN_OR_RETURN(const std::optional<LeasedRetraction> leased,
+                           start_retraction(context_.database, retraction, timing.lease_duration));
+  if (!leased) {
+    return false;
+  }
+  const ModelFindings& own_findings =
+      get_model_findings(context_.config.findings, leased->record.version->manifest.name);
+  const ModelFindings findings =
+      merge_findings(leased->site_findings, leased->has_sent_codes ? ModelFindings() : own_findings);
+  const std::string control_id = get_retraction_control_id(retraction.request_id, leased->subject_index);
+  const std::string message = build_retraction_message(destination_.hl7_parties, findings, leased->record,
+                                                       retraction.image, leased->subject, control_id, leased->priority);
+  context_.access_log.record_event({"hl7", destination_.name, destination_.address.host},
+                                   {"retract_report", {retraction.request_id}});
+  const Status status = send_message(message, control_id, timing.write_deadline, timeout);
+  if (status.is_ok() || !is_cancelled_) {  // The receiver may still process a cancelled message.
+    TWINFER_RETURN_IF_ERROR(end_retraction(context_.database, retraction, *leased, status.is_ok()));
+  }
+  TWINFER_RETURN_IF_ERROR(status);
+  return true;
+}
+
+bool Hl7Connection::attempt_retraction(const DueRetraction& retraction, Duration timeout) {
+  const Result<bool> has_started = send_retraction(retraction, timeout);
+  if (!has_started.is_ok()) {
+    spdlog::warn("the retraction of request {} has failed: {} ({})", retraction.request_id.to_hex(),
+                 has_started.get_error().message, destination_.to_string());
+  }
+  return !has_started.is_ok() || *has_started;
+}
+
 void Hl7Connection::finish_connection() {
   std::unique_lock lock(mutex_);
   std::erase_if(closing_connections_, [](const ClosingConnection& connection) {
@@ -137,6 +177,7 @@ void Hl7Connection::finish_connection() {
 }
 
 void Hl7Connection::cancel_transfers() {
+  is_cancelled_ = true;
   const std::scoped_lock lock(mutex_);
   client_->cancel_transfers();
   for (const ClosingConnection& connection : closing_connections_) {

@@ -6,6 +6,7 @@
 
 #include "gateway/delivery/destination_client.h"
 #include "gateway/delivery/mllp_client.h"
+#include "gateway/spool/retraction_queue.h"
 
 namespace twinfer::gateway {
 
@@ -35,6 +36,8 @@ class Hl7Connection {
   Status ensure_connection();
   Status send_message(std::string_view message, const std::string& control_id, TimePoint write_deadline,
                       Duration timeout);
+  // Logs a failure. False if no attempt was possible or needed: see start_retraction().
+  bool attempt_retraction(const DueRetraction& retraction, Duration timeout);
   // Another thread waits for the outstanding acknowledgements.
   void finish_connection();
   void cancel_transfers();
@@ -46,9 +49,11 @@ class Hl7Connection {
   };
 
   std::shared_ptr<MllpClient> create_client() const;
+  Result<bool> send_retraction(const DueRetraction& retraction, Duration timeout);
 
   DeliveryContext& context_;
   const Destination& destination_;
+  std::atomic<bool> is_cancelled_ = false;
   std::mutex mutex_;  // Guards the replacement of `client_`, and `closing_connections_`.
   std::shared_ptr<MllpClient> client_;
   std::list<ClosingConnection> closing_connections_;

@@ -1,10 +1,14 @@
 #include "gateway/delivery/image_verifier.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include "gateway/core/image_identifiers.h"
+#include "gateway/rendering/hl7_message.h"
 #include "gateway/rendering/rejection_note.h"
+#include "gateway/spool/expired_reports.h"
 #include "gateway/spool/rejection_notes.h"
+#include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/dataset.h"
 #include "imaging/dicom/views.h"
 
@@ -13,33 +17,47 @@ namespace {
 
 ImageVerdict create_conflict(std::string cause) { return {ImageState::kConflicting, std::move(cause)}; }
 
-// Absent unless the PACS's `files` of the image contradict the request.
+Result<bool> read_rejection(SpoolDatabase& database, const wire::ImageIdentifiers& image) {
+  return database.run_read(
+      [&](Transaction& transaction) -> Result<bool> { return is_image_rejected(transaction, image); });
+}
+
+// Absent unless the pixels or the attributes of the PACS's `file` of the image contradict the request.
+std::optional<ImageVerdict> compare_file(const RetrievedImage& file, const RecheckedRequest& request,
+                                         const wire::ImageIdentifiers& image,
+                                         const imaging::ApprovedViews& approved_views) {
+  const wire::ImageIdentifiers retrieved = get_image_identifiers(file.attributes);
+  if (!retrieved.is_lossy() && !image.is_lossy() && !file.input_checksum.empty() &&
+      !request.stored.input_checksum().empty() && file.input_checksum != request.stored.input_checksum()) {
+    return ImageVerdict{.state = ImageState::kConflicting,
+                        .cause = "the PACS has the image with other pixels",
+                        .has_other_pixels = true};
+  }
+  // The site's lists may have changed since the acceptance, and say nothing against a result.
+  if (request.version != nullptr && !image.content_tags().empty() && retrieved.content_tags() != image.content_tags()) {
+    const Status status = imaging::check_attributes(
+        file.attributes, request.version->manifest.eligibility,
+        {.body_parts = imaging::TermSet{imaging::kAnyTerm}, .approved_views = approved_views});
+    if (!status.is_ok()) {
+      return create_conflict(fmt::format("the PACS has the image with attributes that the model excludes: {}",
+                                         imaging::remove_view_description(status.get_error().message)));
+    }
+  }
+  return std::nullopt;
+}
+
+// The same for those of `files` that are under the image's patient, of which there must be one.
 std::optional<ImageVerdict> compare_files(const std::vector<RetrievedImage>& files, const RecheckedRequest& request,
                                           const wire::ImageIdentifiers& image,
                                           const imaging::ApprovedViews& approved_views) {
   bool has_own_file = false;
   for (const RetrievedImage& file : files) {
-    const wire::ImageIdentifiers retrieved = get_image_identifiers(file.attributes);
-    if (compare_patients(retrieved, image) == PatientComparison::kDifferent) {
+    if (compare_patients(get_image_identifiers(file.attributes), image) == PatientComparison::kDifferent) {
       continue;
     }
     has_own_file = true;
-    if (!retrieved.is_lossy() && !image.is_lossy() && !file.input_checksum.empty() &&
-        !request.stored.input_checksum().empty() && file.input_checksum != request.stored.input_checksum()) {
-      return ImageVerdict{.state = ImageState::kConflicting,
-                          .cause = "the PACS has the image with other pixels",
-                          .has_other_pixels = true};
-    }
-    // The site's lists may have changed since the acceptance, and say nothing against a result.
-    if (request.version != nullptr && !image.content_tags().empty() &&
-        retrieved.content_tags() != image.content_tags()) {
-      const Status status = imaging::check_attributes(
-          file.attributes, request.version->manifest.eligibility,
-          {.body_parts = imaging::TermSet{imaging::kAnyTerm}, .approved_views = approved_views});
-      if (!status.is_ok()) {
-        return create_conflict(fmt::format("the PACS has the image with attributes that the model excludes: {}",
-                                           imaging::remove_view_description(status.get_error().message)));
-      }
+    if (std::optional<ImageVerdict> conflict = compare_file(file, request, image, approved_views)) {
+      return conflict;
     }
   }
   if (has_own_file || files.empty()) {
@@ -49,7 +67,30 @@ std::optional<ImageVerdict> compare_files(const std::vector<RetrievedImage>& fil
                       true};
 }
 
-// Absent unless a rejection note in `study` may list the image. A PACS that ignores notes still returns such an image.
+enum class Exclusion : uint8_t { kNone, kPossible, kConfirmed };
+
+// Without a retrieval. `answer` may lack any attribute, so it shows only a body part, or which of two known versions
+// the PACS has.
+Exclusion find_exclusion(const RecheckedRequest& request, const imaging::DicomAttributes& answer) {
+  wire::ImageIdentifiers image = request.stored.origin().identifiers();
+  const bool has_changed = has_other_content(image, answer);
+  if (has_changed && request.version != nullptr && !answer.body_part.empty()) {
+    const Status status = imaging::check_attributes({.modality = image.modality(), .body_part = answer.body_part},
+                                                    request.version->manifest.eligibility, {});
+    if (!status.is_ok() &&
+        imaging::find_ineligibility_cause(status.get_error()) == imaging::IneligibilityCause::kBodyPart) {
+      return Exclusion::kConfirmed;
+    }
+  }
+  image.set_content_tags(request.stored.ineligible_content_tags());
+  if (!request.stored.is_image_outdated() || !request.stored.has_ineligible_content_tags() ||
+      has_other_content(image, answer)) {
+    return Exclusion::kNone;
+  }
+  return has_changed ? Exclusion::kConfirmed : Exclusion::kPossible;
+}
+
+// Absent unless a rejection note in `study` lists the image. A PACS that ignores notes still returns such an image.
 Result<std::optional<ImageVerdict>> find_rejection(
     PacsClient& client, ImageRetriever& retriever, DcmDataset& study, const ImageQuery& query,
     const std::function<bool(const std::string& note_uid)>& is_overruled = nullptr) {
@@ -70,18 +111,47 @@ Result<std::optional<ImageVerdict>> find_rejection(
       if (uids.contains(query.image.sop_instance_uid())) {
         return std::optional(create_conflict("the PACS has a rejection note for the image"));
       }
-      if (uids.contains(imaging::kAllInstances)) {
-        return std::optional(ImageVerdict{.state = ImageState::kConflicting,
-                                          .cause = "the PACS has a rejection note that may list the image",
-                                          .has_image = true,
-                                          .may_be_rejected = true});
-      }
     }
   }
   return std::optional<ImageVerdict>();
 }
 
+// A study that has moved as a whole has taken its reports along.
+Result<std::vector<RequestId>> find_misfiled_results(PacsClient& client, SpoolDatabase& database,
+                                                     const RecheckedRequest& request, const ImageQuery& query,
+                                                     const std::string& accession_number) {
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<FormerResult> results,
+                           list_former_results(database, request.stored, accession_number));
+  std::vector<RequestId> ids;
+  for (const FormerResult& result : results) {
+    bool is_filed_correctly = !result.has_copies;
+    if (is_filed_correctly && result.may_be_in_other_study) {
+      const std::string report_uid = derive_report_instance(result.id.to_hex(), "").sop_instance_uid;
+      TWINFER_ASSIGN_OR_RETURN(is_filed_correctly,
+                               has_instance(client, {query.image.study_instance_uid(), "", report_uid}, query.timeout));
+    }
+    ids.insert(ids.end(), is_filed_correctly ? 0 : 1, result.id);
+  }
+  return ids;
+}
+
 }  // namespace
+
+void set_former_result_alert(std::span<const RequestId> ids, wire::RecheckState& state) {
+  if (ids.empty() || state.alert() != wire::RecheckState::ALERT_NONE) {
+    return;
+  }
+  std::vector<std::string> hex_ids;
+  for (const RequestId& id : ids) {
+    hex_ids.push_back(id.to_hex());
+    state.add_misfiled_instance_uids(derive_report_instance(hex_ids.back(), "").sop_instance_uid);
+  }
+  state.set_alert(wire::RecheckState::ALERT_DUPLICATE_EXPOSURE);
+  state.set_alert_detail(
+      fmt::format("the result of the expired request {} was sent for this image under another patient or order; remove "
+                  "it at each destination that still has it there, and then acknowledge this alert",
+                  fmt::join(hex_ids, ", ")));
+}
 
 ImageVerifier::ImageVerifier(const DicomConfig& config, RequestService& service, DicomIntake& intake)
     : config_(config),
@@ -89,6 +159,34 @@ ImageVerifier::ImageVerifier(const DicomConfig& config, RequestService& service,
       intake_(intake),
       database_(service.get_spool().get_database()),
       start_event_count_(database_.get_position().event_count) {}
+
+Result<std::optional<ImageVerdict>> ImageVerifier::verify_merged_image(PacsClient& client, ImageRetriever& retriever,
+                                                                       const RecheckedRequest& request,
+                                                                       ImageQuery query, DcmDataset& study) {
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<RetrievedImage> files,
+                           retriever.retrieve_images(get_instance_uids(query.image)));
+  for (const RetrievedImage& file : files) {
+    if (std::optional<ImageVerdict> conflict =
+            compare_file(file, request, query.image, config_.filter.approved_views)) {
+      return conflict;
+    }
+  }
+  if (request.stored.skips_query()) {
+    return std::optional<ImageVerdict>();
+  }
+  wire::ImageIdentifiers merged_image = get_image_identifiers(imaging::read_attribute_fields(study));
+  merged_image.set_sop_instance_uid(query.image.sop_instance_uid());
+  query.image = std::move(merged_image);
+  if (request.stored.has_other_patients_note()) {
+    TWINFER_ASSIGN_OR_RETURN(const bool is_rejected, read_rejection(database_, query.image));
+    if (is_rejected) {
+      return std::optional(create_conflict("a rejection note lists the image"));
+    }
+  }
+  return find_rejection(
+      client, retriever, study, query,
+      std::bind_front(is_released_from_note, std::cref(database_.get_tombstones()), std::cref(request.stored)));
+}
 
 Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const RecheckedRequest& request,
                                                    ImageQuery query, bool may_be_outdated) {
@@ -100,17 +198,34 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
     query.views = request.version->manifest.eligibility.views;
   }
   TWINFER_ASSIGN_OR_RETURN(ImageVerdict verdict, query_image(client, query));
+  if (query.source == nullptr && verdict.state == ImageState::kConflicting && verdict.has_image &&
+      !verdict.has_several_patients && !request.stored.report_reference().empty()) {
+    TWINFER_ASSIGN_OR_RETURN(std::optional<ImageVerdict> conflict,
+                             verify_merged_image(client, retriever, request, query, *verdict.study));
+    if (conflict) {
+      conflict->accession_number = verdict.accession_number;
+      conflict->has_other_pixels = false;  // No successor replaces the result under the former patient.
+      return RecheckVerdict{*std::move(conflict)};
+    }
+  }
   if (verdict.state != ImageState::kPresent) {
     return RecheckVerdict{std::move(verdict)};
   }
   const InstanceUids uids = get_instance_uids(query.image);
   const bool is_contradicted = request.stored.is_contradicted();
   std::optional<ImageVerdict> conflict;
-  if (may_be_outdated || is_contradicted || verdict.has_other_content || retriever.has_retrieved(uids)) {
+  bool may_be_excluded = false;
+  if (may_be_outdated || is_contradicted || has_other_content(query.image, verdict.attributes) ||
+      retriever.has_retrieved(uids)) {
     TWINFER_ASSIGN_OR_RETURN(const std::vector<RetrievedImage> files, retriever.retrieve_images(uids));
     if (files.empty() && is_contradicted) {
       return Error{ErrorCode::kUnavailable, "the PACS has contradicted the image, and now allows no retrieval of it"};
     }
+    const Exclusion exclusion = files.empty() ? find_exclusion(request, verdict.attributes) : Exclusion::kNone;
+    if (exclusion == Exclusion::kConfirmed) {
+      return RecheckVerdict{create_conflict("the PACS has the image with attributes that the model excludes")};
+    }
+    may_be_excluded = exclusion == Exclusion::kPossible;
     conflict = compare_files(files, request, query.image, config_.filter.approved_views);
   }
   // An administrator who releases a report has overruled its notes.
@@ -122,40 +237,48 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
   }
   if (conflict) {
     TWINFER_RETURN_IF_ERROR(is_contradicted ? Status() : mark_contradicted(database_, request.id));
+    conflict->accession_number = verdict.accession_number;
     return RecheckVerdict{*std::move(conflict)};
   }
   const auto is_rejected = [&](DcmDataset& study, const wire::ImageIdentifiers& copy) -> Result<bool> {
     TWINFER_ASSIGN_OR_RETURN(const auto rejection,
                              find_rejection(client, retriever, study, {.image = copy, .timeout = query.timeout}));
-    if (rejection && !rejection->may_be_rejected) {
-      return true;
-    }
-    return database_.run_read(
-        [&](Transaction& transaction) -> Result<bool> { return is_image_rejected(transaction, copy); });
+    return rejection ? true : read_rejection(database_, copy);
   };
   TWINFER_ASSIGN_OR_RETURN(ExposureCopies copies,
                            find_exposure_copies(client, retriever, database_, request, is_rejected, query.timeout));
-  return RecheckVerdict{std::move(verdict), std::move(copies)};
+  TWINFER_ASSIGN_OR_RETURN(std::vector<RequestId> former_result_ids,
+                           find_misfiled_results(client, database_, request, query, verdict.accession_number));
+  return RecheckVerdict{std::move(verdict), std::move(copies), std::move(former_result_ids), may_be_excluded};
 }
 
 ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, const imaging::DicomAttributes& source,
                                           std::chrono::seconds timeout) {
-  const Result<std::vector<RecheckedRequest>> requests = read_rechecked_requests(database_, std::array{id.to_bytes()});
+  Result<std::vector<RecheckedRequest>> requests = read_rechecked_requests(database_, std::array{id.to_bytes()});
   if (!requests.is_ok() || requests->empty()) {
     return {ImageState::kFailed,
             requests.is_ok() ? "the spool no longer has the request" : requests.get_error().message};
   }
-  const RecheckedRequest& request = requests->front();
+  RecheckedRequest& request = requests->front();
   // A delayed copy of a former version looks like a correction.
-  const bool may_be_outdated = request.event_number <= start_event_count_ || !request.stored.superseded_ids().empty();
-  Result<RecheckVerdict> verdict =
-      verify_image(client, request, {.image = get_image_identifiers(source), .source = &source, .timeout = timeout},
-                   may_be_outdated);
+  const bool is_correction = !request.stored.superseded_ids().empty();
+  const bool may_be_outdated = request.event_number <= start_event_count_ || is_correction;
+  Result<RecheckVerdict> verdict = verify_image(
+      client, request,
+      {.image = get_image_identifiers(source), .source = &source, .timeout = timeout, .is_correction = is_correction},
+      may_be_outdated);
   if (!verdict.is_ok()) {
     return {ImageState::kFailed, verdict.get_error().message};
   }
   if (verdict->copies.may_be_original) {
     return create_conflict("the PACS has the image's exposure under another patient too");
+  }
+  if (!verdict->former_result_ids.empty()) {  // Before the report, after which the request may expire.
+    wire::RecheckState state = request.stored.recheck();
+    set_former_result_alert(verdict->former_result_ids, state);
+    if (const Status status = store_recheck_state(database_, request, std::move(state)); !status.is_ok()) {
+      return {ImageState::kFailed, status.get_error().message};
+    }
   }
   return std::move<ImageVerdict&>(*verdict);
 }
@@ -166,6 +289,10 @@ Result<RecheckVerdict> ImageVerifier::verify_sent_report(PacsClient& client, con
     return RecheckVerdict{create_conflict("a rejection note lists the image")};
   }
   ImageQuery query = {.image = request.stored.origin().identifiers(), .timeout = timeout};
+  if (const wire::Delivery* message = find_delivery(request.stored, kHl7Destination);
+      message && message->has_sent_subject()) {
+    query.image.set_accession_number(message->sent_subject().accession_number());
+  }
   if (searches_study) {
     query.image.clear_series_instance_uid();
   }
@@ -194,7 +321,7 @@ Status ImageVerifier::resubmit_image(PacsClient& client, const RecheckedRequest&
   const Peer& pacs = config_.source_pacs.value().get_query_peer();
   const StoreOutcome outcome =
       intake_.submit_instance(files[0], {priority, pacs.ae_title}, {"dicom", pacs.ae_title, pacs.address.host}, receipt,
-                              uids.study_instance_uid);
+                              uids.study_instance_uid, /*is_resubmission=*/true);
   return outcome.status == StoreStatus::kAccepted
              ? Status()
              : make_error(ErrorCode::kUnavailable, "{}", imaging::remove_view_description(outcome.comment));

@@ -9,8 +9,15 @@
 namespace twinfer::gateway {
 
 struct RecheckVerdict : ImageVerdict {
-  ExposureCopies copies;  // With kPresent.
+  // With kPresent.
+  ExposureCopies copies;
+  std::vector<RequestId>
+      former_result_ids;         // The expired requests whose results may be under a former patient or order.
+  bool may_be_excluded = false;  // Nothing shows whether the PACS has an ineligible correction that has arrived.
 };
+
+// Does nothing if `ids` is empty, or if `state` has another alert.
+void set_former_result_alert(std::span<const RequestId> ids, wire::RecheckState& state);
 
 // Thread-safe. The references outlive it.
 class ImageVerifier {
@@ -30,6 +37,11 @@ class ImageVerifier {
   // `may_be_outdated`: the PACS may have other pixels, which no query shows.
   Result<RecheckVerdict> verify_image(PacsClient& client, const RecheckedRequest& request, ImageQuery query,
                                       bool may_be_outdated);
+
+  // For a recheck that has found the image under another patient, as after a merge. Absent unless its result is wrong.
+  Result<std::optional<ImageVerdict>> verify_merged_image(PacsClient& client, ImageRetriever& retriever,
+                                                          const RecheckedRequest& request, ImageQuery query,
+                                                          DcmDataset& study);
 
   const DicomConfig& config_;
   RequestService& service_;

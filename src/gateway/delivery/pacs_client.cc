@@ -4,6 +4,8 @@
 
 #include "gateway/rendering/report.h"
 
+#include "imaging/dicom/dataset.h"
+
 namespace twinfer::gateway {
 
 Result<TlsLayers> create_tls_layers(const DicomConfig& config) {
@@ -122,9 +124,14 @@ Status PacsClient::attempt_retrieval(DcmDataset& identifier, std::chrono::second
     const bool may_be_refusal = !has_file && std::chrono::steady_clock::now() < deadline;
     return may_be_refusal ? Error{ErrorCode::kDataLoss, status.get_error().message} : status.get_error();
   }
+  const bool requests_selections = imaging::get_string(identifier, DCM_QueryRetrieveLevel) == "SERIES" &&
+                                   retrieval_association_.accepts_class(UID_KeyObjectSelectionDocumentStorage);
   retrieval_association_.release_association();
-  // A702 is also the status of a PACS that has no context for the instance.
-  const bool is_temporary = (*status & 0xff00) == 0xa700 && *status != STATUS_GET_Refused_OutOfResourcesSubOperations;
+  // Failed sub-operations are also the answer of a PACS that has no context for an image's transfer syntax. A selection
+  // has no pixels, so it needs none but the default.
+  const bool has_failed_operation = *status == STATUS_GET_Refused_OutOfResourcesSubOperations ||
+                                    *status == STATUS_GET_Warning_SubOperationsCompleteOneOrMoreFailures;
+  const bool is_temporary = has_failed_operation ? requests_selections : (*status & 0xff00) == 0xa700;
   return has_file && !is_temporary ? Status()
                                    : make_error(is_temporary ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
                                                 "the PACS answered a C-GET with status {:04X}", *status);

@@ -235,6 +235,54 @@ Result<std::optional<imaging::DicomAttributes>> retrieve_own_file(const ImageQue
   return file == files.end() ? std::nullopt : std::optional(*file);
 }
 
+// Whether the STUDY match has another value than `value` only because the PACS has taken it from another instance. An
+// update of the whole study leaves no match for `value`. `image` is the IMAGE match, or null.
+Result<bool> has_mixed_values(PacsClient& client, const ImageQuery& query, DcmDataset* image, const DcmTagKey& tag,
+                              const std::string& value) {
+  if (image != nullptr && has_text(*image, tag)) {
+    return false;
+  }
+  const QueryKeys keys = {{DCM_StudyInstanceUID, query.image.study_instance_uid()}, {tag, value}};
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_optional_evidence(client, "STUDY", keys, query.timeout));
+  return std::ranges::any_of(matches, [&](const auto& match) { return decode_value(*match, tag) == value; });
+}
+
+// An index may have the values of another image of the study, or of the image's former version, and also answer an
+// IMAGE query with them. Removes those from `study` that are known to be. Absent without such a doubt or a retrieval.
+Result<std::optional<imaging::DicomAttributes>> retrieve_disputed_file(PacsClient& client, const ImageQuery& query,
+                                                                       DcmDataset& study, DcmDataset* image) {
+  bool is_disputed = false;
+  for (const DcmTagKey& tag : list_copied_tags()) {
+    const std::string value = decode_attribute(*query.source, tag);
+    if (value.empty() || !has_update(study, tag, *query.source) || contradicts_study(image, study, tag)) {
+      continue;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const bool is_mixed, has_mixed_values(client, query, image, tag, value));
+    is_disputed |= is_mixed || query.is_correction || tag == DCM_AccessionNumber;
+    if (is_mixed) {
+      study.findAndDeleteElement(tag);
+    }
+  }
+  return is_disputed ? retrieve_own_file(query) : std::optional<imaging::DicomAttributes>();
+}
+
+// For a recheck. Without evidence, the result is that of `query.image`.
+Result<std::string> query_accession_number(PacsClient& client, const ImageQuery& query, DcmDataset& study,
+                                           DcmDataset* image) {
+  const std::string& expected = query.image.accession_number();
+  DcmDataset& match = image != nullptr && has_text(*image, DCM_AccessionNumber) ? *image : study;
+  if (expected.empty() || !has_text(match, DCM_AccessionNumber) ||
+      may_be_transcoding(match, DCM_AccessionNumber, expected)) {
+    return decode_value(match, DCM_AccessionNumber);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto file, retrieve_own_file(query));
+  if (file) {
+    return decode_attribute(*file, DCM_AccessionNumber);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const bool is_mixed, has_mixed_values(client, query, image, DCM_AccessionNumber, expected));
+  return is_mixed ? expected : decode_value(match, DCM_AccessionNumber);
+}
+
 // Returns why the image is not confirmed, or an empty string. `verdict.study` stands for `match_count` equal matches.
 // `image` is null if the PACS has refused that query.
 Result<std::string> confirm_patient(PacsClient& client, const ImageQuery& query, size_t match_count, DcmDataset* image,
@@ -278,6 +326,9 @@ Result<std::string> confirm_patient(PacsClient& client, const ImageQuery& query,
     if (!file) {
       return std::string("the image with another name, birth date, sex or accession number than its study");
     }
+  }
+  if (!file) {
+    TWINFER_ASSIGN_OR_RETURN(file, retrieve_disputed_file(client, query, study, image));
   }
   TWINFER_RETURN_IF_ERROR(file ? take_updates_from_file(*file, *query.source, study)
                                : remove_unconfirmed_updates(matcher, image, *query.source));
@@ -348,10 +399,16 @@ Result<ImageVerdict> query_image(PacsClient& client, ImageQuery& query) {
   verdict.study = std::move(studies[0]);
   verdict.has_several_patients = patient_count > 1;
   DcmDataset* answer = images.empty() ? nullptr : images[0].get();
-  verdict.has_other_content = answer != nullptr && has_other_content(image, imaging::read_attribute_fields(*answer));
+  verdict.attributes = imaging::read_attribute_fields(answer != nullptr ? *answer : *instances[0]);
   std::string difference = fmt::format("the image's study under {} patients", patient_count);
   if (patient_count == 1) {
     TWINFER_ASSIGN_OR_RETURN(difference, confirm_patient(client, query, studies.size(), answer, verdict));
+  }
+  if (query.source != nullptr) {  // Only an update is left in the match.
+    const std::string update = decode_value(*verdict.study, DCM_AccessionNumber);
+    verdict.accession_number = update.empty() ? image.accession_number() : update;
+  } else {
+    TWINFER_ASSIGN_OR_RETURN(verdict.accession_number, query_accession_number(client, query, *verdict.study, answer));
   }
   verdict.state = difference.empty() ? ImageState::kPresent : ImageState::kConflicting;
   verdict.cause = difference.empty() ? "" : "the PACS has " + difference;

@@ -26,12 +26,12 @@ struct ImageVerdict {
   bool has_image = false;  // The study has the image, and nothing shows that its result is wrong.
   // The rest is only for `has_image`.
   bool has_several_patients = false;  // Also if the image and the study have different ones.
-  bool has_other_content = false;     // See the function of that name.
   // The STUDY match. With kPresent and the image's attributes, it has the patient's name, birth date, sex and issuer
   // and the accession number only where they are confirmed updates.
   std::unique_ptr<DcmDataset> study;
-  bool has_other_pixels = false;  // Without `has_image`: the instance is there, under its patient.
-  bool may_be_rejected = false;  // With `has_image`: a rejection note of the study has a list that is too long to read.
+  bool has_other_pixels = false;        // Without `has_image`: the instance is there, under its patient.
+  imaging::DicomAttributes attributes;  // What the IMAGE matches have.
+  std::string accession_number;         // In UTF-8. The image's, or else its study's. Empty if the PACS returns none.
 };
 
 inline InstanceUids get_instance_uids(const wire::ImageIdentifiers& image) {
@@ -47,6 +47,7 @@ struct ImageQuery {
   const imaging::DicomAttributes* source = nullptr;
   imaging::TermSet views = {imaging::kAnyTerm};  // Another one that the PACS has set gives kConflicting.
   std::chrono::seconds timeout{};
+  bool is_correction = false;              // The PACS may still index the attributes of the former version.
   AttributeRetriever retrieve_attributes;  // For what the answers leave open.
 };
 

@@ -3,7 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "gateway/delivery/report_retraction.h"
-#include "gateway/spool/request_rows.h"
+#include "gateway/rendering/report.h"
+#include "gateway/spool/retraction_queue.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -13,6 +14,14 @@ using wire::RecheckState;
 
 bool has_exceeded_tolerance(const RecheckContext& context, int64_t time_us) {
   return context.time - WallTime(WallTime::duration(time_us)) >= context.absence_tolerance;
+}
+
+void request_review(RecheckState& state, std::string_view task) {
+  state.set_needs_review(true);
+  if (state.alert() == RecheckState::ALERT_NONE) {
+    state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
+    state.set_alert_detail(fmt::format("{}, and then acknowledge this alert", task));
+  }
 }
 
 // A resend that equals a delivered request gets no report of its own, although a person may have deleted the study.
@@ -71,6 +80,32 @@ Result<RecheckState> handle_wrong_result(RecheckContext& context, const Rechecke
   return retract_result(context, request, state, *studies[0], instances, is_due);
 }
 
+// The result is wrong. A PACS may have given its report other UIDs, and then only the series' description is left.
+Result<RecheckState> check_changed_report_uids(RecheckContext& context, const RecheckedRequest& request,
+                                               RecheckState state) {
+  const wire::Delivery* delivery = find_delivery(request.stored, kPacsDestination);
+  if (delivery == nullptr || delivery->start_token() == 0 || request.version == nullptr || state.may_have_note() ||
+      state.alert() != RecheckState::ALERT_NONE) {
+    return state;
+  }
+  const QueryKeys keys = {{DCM_StudyInstanceUID, request.stored.origin().identifiers().study_instance_uid()},
+                          {DCM_SeriesInstanceUID, ""},
+                          {DCM_Modality, "SR"},
+                          {DCM_SeriesDescription, ""}};
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches,
+                           query_optional_evidence(context.client, "SERIES", keys, kRecheckResponseTimeout));
+  for (const std::unique_ptr<DcmDataset>& series : matches) {
+    const std::string uid = imaging::get_string(*series, DCM_SeriesInstanceUID);
+    if (!is_derived_uid(uid) &&
+        imaging::get_string(*series, DCM_SeriesDescription) == format_report_description(request.version->manifest)) {
+      request_review(state,
+                     "the PACS no longer has the image as it was scored, and its study has this model's reports under "
+                     "changed UIDs; remove the image's report");
+    }
+  }
+  return state;
+}
+
 // The other destinations answer no query and may ignore a retraction, and a RIS may have merged the two patients
 // itself, so a person decides. `is_replaced`: a successor with the same patient has given them the right result.
 RecheckState add_copy_alert(const RecheckContext& context, const RecheckedRequest& request, RecheckState state,
@@ -91,6 +126,49 @@ RecheckState add_copy_alert(const RecheckContext& context, const RecheckedReques
   return state;
 }
 
+// The HL7 subjects that are not the image's order in the PACS.
+Result<uint32_t> find_former_orders(RecheckContext& context, const RecheckedRequest& request,
+                                    const ImageVerdict& verdict) {
+  ImageQuery query = {
+      .image = request.stored.origin().identifiers(),
+      .timeout = kRecheckResponseTimeout,
+      .retrieve_attributes = [](const InstanceUids&) { return std::vector<imaging::DicomAttributes>(); }};
+  if (verdict.state != ImageState::kAbsent || request.stored.correction_study_uid().empty()) {
+    return compute_former_order_mask(request.stored, query.image.study_instance_uid(), verdict.accession_number);
+  }
+  query.image.set_study_instance_uid(request.stored.correction_study_uid());
+  query.image.clear_series_instance_uid();
+  TWINFER_ASSIGN_OR_RETURN(const ImageVerdict correction, query_image(context.client, query));
+  return correction.state == ImageState::kAbsent
+             ? 0
+             : compute_former_order_mask(request.stored, query.image.study_instance_uid(), correction.accession_number);
+}
+
+// Another order in the PACS alone may be a merge of two orders, whose results the RIS has moved itself, so a person
+// decides. With a correction of the image, the result is retracted. A successor's message does that for its own order.
+Result<RecheckState> check_order(RecheckContext& context, const RecheckedRequest& request, RecheckState state,
+                                 const ImageVerdict& verdict) {
+  const wire::Delivery* delivery = find_delivery(request.stored, kHl7Destination);
+  const bool has_successor = !request.stored.superseding_id().empty();
+  if (delivery == nullptr || (delivery->start_token() == 0 && !request.is_restored)) {
+    return state;
+  }
+  TWINFER_ASSIGN_OR_RETURN(const uint32_t mask, has_successor && !context.is_final
+                                                    ? Result<uint32_t>(0)
+                                                    : find_former_orders(context, request, verdict));
+  const bool is_corrected = has_successor || request.stored.is_image_outdated();
+  context.former_order_mask = is_corrected && !state.is_retracted() ? mask & ~delivery->former_order_mask() : 0;
+  // An undelivered message follows the PACS, and release 0.3.0 did not store which order it had sent.
+  const bool has_fixed_order = delivery->outcome() != wire::REPORT_OUTCOME_UNSPECIFIED && delivery->has_sent_subject();
+  const bool has_other_order = (has_successor ? delivery->is_retraction_omitted()
+                                              : ((mask % 2 == 1 && (has_fixed_order || is_corrected)) ||
+                                                 delivery->former_order_mask() % 2 == 1));
+  if (has_other_order) {
+    request_review(state, "the image has another order than its HL7 message had; correct the result in the RIS");
+  }
+  return state;
+}
+
 }  // namespace
 
 Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequest& request) {
@@ -106,19 +184,22 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
     TWINFER_ASSIGN_OR_RETURN(instances, list_stored_instances(context.client, request));
   }
   // The image may be in another series of the study, or may have arrived with its report since the first query.
-  if (verdict.state == ImageState::kAbsent && !verdict.has_image &&
-      (!instances.empty() || lacks_replacement || !list_copy_destinations(request).empty())) {
+  if (verdict.state == ImageState::kAbsent && !verdict.has_image) {
     TWINFER_ASSIGN_OR_RETURN(verdict, verify_image(/*searches_study=*/true));
   }
   context.copy_ids = verdict.copies.request_ids;
   RecheckState state = set_alert(previous, RecheckState::ALERT_NONE, {}, "");
   state.clear_error_message();
+  state.clear_needs_review();
   state.clear_first_absence_us();
   state.clear_is_report_check_due();
   state.set_is_orphaned(verdict.state != ImageState::kPresent);
-  state.set_is_duplicate_acknowledged(state.is_duplicate_acknowledged() && verdict.copies.has_copy);
+  state.set_is_image_absent(verdict.state == ImageState::kAbsent && !verdict.has_image);
+  state.set_is_duplicate_acknowledged(state.is_duplicate_acknowledged() &&
+                                      (verdict.copies.has_copy || !verdict.former_result_ids.empty()));
   if (!verdict.has_image) {
     TWINFER_ASSIGN_OR_RETURN(state, handle_wrong_result(context, request, state, verdict, instances));
+    TWINFER_ASSIGN_OR_RETURN(state, check_changed_report_uids(context, request, state));
   } else if (verdict.has_several_patients && !instances.empty()) {
     state = set_alert(state, RecheckState::ALERT_SEVERAL_PATIENTS, instances,
                       "the study is under several patients, and a rejection note would apply to each");
@@ -128,20 +209,22 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   } else if (verdict.state == ImageState::kPresent) {
     TWINFER_ASSIGN_OR_RETURN(state, check_report_exists(context, request, state));
   }
-  if (verdict.may_be_rejected && !request.stored.report_reference().empty() &&
-      state.alert() == RecheckState::ALERT_NONE) {
-    state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
-    state.set_alert_detail(
-        "a rejection note with a long list may reject the image; if it does, remove the result at "
-        "each destination, and then acknowledge this alert");
-  }
   if (verdict.copies.has_copy && state.alert() == RecheckState::ALERT_NONE) {
     state.set_alert(RecheckState::ALERT_DUPLICATE_EXPOSURE);
     state.set_alert_detail(
         "the PACS also has this exposure under another patient; delete the wrong patient's image "
         "with its reports, or acknowledge this alert");
   }
-  return add_copy_alert(context, request, state, has_successor && verdict.has_other_pixels);
+  if (!has_successor) {
+    set_former_result_alert(verdict.former_result_ids, state);
+  }
+  if (verdict.may_be_excluded) {
+    request_review(state,
+                   "the model excludes a correction of the image, which the PACS neither confirms nor allows to "
+                   "retrieve; if it has that correction, remove the result at each destination");
+  }
+  state = add_copy_alert(context, request, state, has_successor && verdict.has_other_pixels);
+  return check_order(context, request, state, verdict);
 }
 
 Result<std::vector<std::string>> query_patient_studies(PacsClient& client, const std::string& patient_id) {

@@ -6,6 +6,7 @@
 
 #include "gateway/delivery/report_recheck.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/retraction_queue.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -85,9 +86,9 @@ ReportRechecker::~ReportRechecker() {
 }
 
 std::vector<RecheckedRequest> ReportRechecker::recheck_requests(std::vector<RecheckedRequest> requests,
-                                                                std::string patient_id) {
+                                                                std::string patient_id, bool is_final) {
   const size_t request_count = requests.size();
-  const auto job = std::make_shared<Job>(Job{std::move(requests), std::move(patient_id)});
+  const auto job = std::make_shared<Job>(Job{std::move(requests), std::move(patient_id), is_final ? request_count : 0});
   std::unique_lock lock(mutex_);
   jobs_.push_back(job);
   changed_.notify_all();
@@ -266,9 +267,13 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request, bool is_erase
   };
   const Duration tolerance = std::min(kMaxAbsenceTolerance, config_.source_pacs.value().recheck_interval);
   RecheckContext context = {
-      *client_, verifier_, copy_associations_, database_.get_time(), is_erased ? Duration() : tolerance, prepare_note};
+      *client_,     verifier_, copy_associations_, database_.get_time(), is_erased ? Duration() : tolerance,
+      prepare_note, is_erased};
   const Result<wire::RecheckState> result = recheck_report(context, request);
   related_ids = std::move(context.copy_ids);
+  if (context.former_order_mask != 0) {
+    TWINFER_RETURN_IF_ERROR(queue_order_retractions(database_, request.id, context.former_order_mask));
+  }
   wire::RecheckState state = result.is_ok() ? *result : request.stored.recheck();
   if (!result.is_ok()) {
     const std::scoped_lock lock(mutex_);

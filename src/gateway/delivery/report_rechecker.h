@@ -27,8 +27,9 @@ class ReportRechecker {
   // Rechecks `requests` before any scheduled one, also if the spool no longer has them, and returns them with their new
   // states. Blocks for at most 10 s. A state has an error if its recheck has failed, or has not run within that time.
   // Within the same time, it then rechecks the spool's requests in the studies that the PACS has under `patient_id`,
-  // unless that is empty.
-  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id);
+  // unless that is empty. With `is_final`, no later recheck of `requests` follows, so an absent image counts at once.
+  std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests, std::string patient_id,
+                                                 bool is_final);
   Result<std::optional<Duration>> read_max_recheck_age() { return schedule_.read_max_recheck_age(); }
 
   // Opens `association` for a report. A PACS may allow only one association, so if it refuses or delays this one, the
@@ -38,8 +39,8 @@ class ReportRechecker {
  private:
   struct Job {
     std::vector<RecheckedRequest> requests;
-    std::string patient_id;                 // Cleared when the requests of its studies are appended.
-    size_t erased_count = requests.size();  // The first ones.
+    std::string patient_id;   // Cleared when the requests of its studies are appended.
+    size_t erased_count = 0;  // The first ones.
     size_t done_count = 0;
     std::optional<std::string> error_message;  // Ends the job.
 

@@ -15,7 +15,6 @@ constexpr size_t kRetractionBatchSize = 32;
 
 RetractionSender::RetractionSender(DeliveryContext& context, const Destination& destination)
     : context_(context),
-      destination_(destination),
       receiver_(context, destination),
       thread_(std::bind_front(&RetractionSender::run_rounds, this)) {}
 
@@ -48,40 +47,18 @@ Status RetractionSender::send_due_retractions(const std::stop_token& stop_token)
         continue;
       }
       TWINFER_RETURN_IF_ERROR(receiver_.ensure_connection());
-      if (const Status status = send_retraction(retraction, backoff, stop_token); !status.is_ok()) {
-        spdlog::warn("the retraction of request {} has failed: {} ({})", retraction.request_id.to_hex(),
-                     status.get_error().message, destination_.to_string());
-      }
+      send_retraction(retraction, backoff);
     }
   } while (retractions.size() == kRetractionBatchSize);
   return {};
 }
 
-Status RetractionSender::send_retraction(const DueRetraction& retraction, Backoff& backoff,
-                                         const std::stop_token& stop_token) {
+void RetractionSender::send_retraction(const DueRetraction& retraction, Backoff& backoff) {
   const Duration timeout = backoff.delay == Duration() ? kFirstRetractionTimeout : kRetractionRetryTimeout;
-  const MessageTiming timing(timeout);
-  TWINFER_ASSIGN_OR_RETURN(const std::optional<LeasedRetraction> leased,
-                           start_retraction(context_.database, retraction, timing.lease_duration));
-  if (!leased) {
-    return {};
+  if (receiver_.attempt_retraction(retraction, timeout)) {
+    backoff.delay = std::clamp(2 * backoff.delay, ReportQueue::kMinRetryDelay, ReportQueue::kMaxRetryDelay);
+    backoff.retry_time = std::chrono::steady_clock::now() + backoff.delay;
   }
-  const ModelFindings& own_findings =
-      get_model_findings(context_.config.findings, leased->record.version->manifest.name);
-  const ModelFindings findings =
-      merge_findings(leased->site_findings, leased->has_sent_codes ? ModelFindings() : own_findings);
-  const std::string control_id = get_retraction_control_id(retraction.request_id, leased->subject_index);
-  const std::string message = build_retraction_message(destination_.hl7_parties, findings, leased->record,
-                                                       retraction.image, leased->subject, control_id, leased->priority);
-  context_.access_log.record_event({"hl7", destination_.name, destination_.address.host},
-                                   {"retract_report", {retraction.request_id}});
-  Status status = receiver_.send_message(message, control_id, timing.write_deadline, timeout);
-  backoff.delay = std::clamp(2 * backoff.delay, ReportQueue::kMinRetryDelay, ReportQueue::kMaxRetryDelay);
-  backoff.retry_time = std::chrono::steady_clock::now() + backoff.delay;
-  if (status.is_ok() || !stop_token.stop_requested()) {  // The receiver may still process a cancelled message.
-    TWINFER_RETURN_IF_ERROR(end_retraction(context_.database, retraction, *leased, status.is_ok()));
-  }
-  return status;
 }
 
 }  // namespace twinfer::gateway

@@ -24,10 +24,9 @@ class RetractionSender {
   // Fails if the spool or the receiver is unavailable.
   Status send_due_retractions(const std::stop_token& stop_token);
   // Extends `backoff` with each transmission, since the receiver may still refuse an acknowledged one.
-  Status send_retraction(const DueRetraction& retraction, Backoff& backoff, const std::stop_token& stop_token);
+  void send_retraction(const DueRetraction& retraction, Backoff& backoff);
 
   DeliveryContext& context_;
-  const Destination& destination_;
   Hl7Connection receiver_;
   std::map<RequestId, Backoff> backoffs_;  // Of the recent attempts.
   std::jthread thread_;

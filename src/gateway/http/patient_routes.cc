@@ -1,5 +1,6 @@
 // Finds, cancels and erases the requests of a patient or study. Identifiers go in the body, since proxies log URLs.
 #include "gateway/core/image_identifiers.h"
+#include "gateway/delivery/erasure_preparation.h"
 #include "gateway/http/explanation.h"
 #include "gateway/http/routes.h"
 #include "gateway/spool/tombstone_store.h"
@@ -92,6 +93,10 @@ Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& re
   TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches_to_change(context, request, "erase"));
   const RequestSelector selector = matches.selector.value();
   SpoolDatabase& database = context.spool.get_database();
+  if (const Status status = prepare_erasure(context.delivery_service, database, matches); !status.is_ok()) {
+    context.service.get_access_log().record_event(request.caller, {"erase", matches.list_request_ids(), "refused"});
+    return status.get_error();
+  }
   Status status = apply_change(context, request, "erase", matches,
                                [&] { return erase_requests(database, matches, request.receipt); });
   const auto log_copies = [&](const SearchResult& copies) {

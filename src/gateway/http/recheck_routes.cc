@@ -48,11 +48,13 @@ Status recheck_erased_requests(const RouteContext& context, const RequestSelecto
   for (FoundRequest& match : matches.requests) {
     matches_by_id[match.id] = &match;
     if (needs_recheck(match.stored)) {
-      requests.push_back({match.id, match.stored});
+      requests.push_back(
+          {match.id, match.stored, match.is_restored, match.version, match.event_number, match.is_rejected});
     }
   }
   const std::string patient_id = selector.kind == IdentifierKind::kPatientId ? selector.value : "";
-  for (RecheckedRequest& request : context.delivery_service.recheck_requests(std::move(requests), patient_id)) {
+  for (RecheckedRequest& request :
+       context.delivery_service.recheck_requests(std::move(requests), patient_id, /*is_final=*/true)) {
     matches_by_id.at(request.id)->stored = std::move(request.stored);
   }
   // Precedes the list, so that the age is an upper bound.

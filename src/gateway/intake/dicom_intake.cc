@@ -44,14 +44,14 @@ DicomIntake::DicomIntake(IntakeOptions options, RequestService& service, prometh
 
 StoreOutcome DicomIntake::submit_instance(std::string_view file_contents, const Claimant& claimant,
                                           const Caller& caller, const Receipt& receipt,
-                                          std::string_view study_instance_uid) {
+                                          std::string_view study_instance_uid, bool is_resubmission) {
   Claimant decoder_claimant = claimant;
   imaging::FileDecoder file = service_.open_file(file_contents, decoder_claimant);
   const Result<DicomAttributes>& attributes = file.read_dicom_attributes();
   if (!attributes.is_ok()) {
     return refuse_unidentified_instance(attributes.get_error(), caller);
   }
-  const Submission submission = create_submission(*attributes, claimant, caller, receipt);
+  const Submission submission = create_submission(*attributes, claimant, caller, receipt, is_resubmission);
   decoder_claimant.priority = submission.priority;
   const Status is_image = check_is_not_result(*attributes);
   StoreOutcome outcome = !study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid
@@ -64,11 +64,12 @@ StoreOutcome DicomIntake::submit_instance(std::string_view file_contents, const 
 }
 
 Submission DicomIntake::create_submission(const DicomAttributes& attributes, const Claimant& claimant,
-                                          const Caller& caller, const Receipt& receipt) const {
+                                          const Caller& caller, const Receipt& receipt, bool is_resubmission) const {
   const bool is_urgent_order = claimant.priority == Priority::kLive && attributes.requested_priority == "STAT";
   std::map<std::string, std::vector<DeliveryRoute>> routes;
   for (const std::string& model_name : options_.model_names) {
-    if (std::vector<DeliveryRoute> model_routes = options_.list_routes(model_name, caller); !model_routes.empty()) {
+    if (std::vector<DeliveryRoute> model_routes = options_.list_routes(model_name, is_resubmission ? Caller() : caller);
+        !model_routes.empty()) {
       routes[model_name] = std::move(model_routes);
     }
   }

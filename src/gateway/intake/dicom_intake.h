@@ -49,7 +49,12 @@ class DicomIntake final : public InstanceReceiver {
 
   // Blocks until each model's request is durable or refused.
   StoreOutcome submit_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
-                               const Receipt& receipt, std::string_view study_instance_uid) override;
+                               const Receipt& receipt, std::string_view study_instance_uid) override {
+    return submit_instance(file_contents, claimant, caller, receipt, study_instance_uid, /*is_resubmission=*/false);
+  }
+  // With `is_resubmission`, `caller` selects no destination, so the request keeps those of its predecessor.
+  StoreOutcome submit_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
+                               const Receipt& receipt, std::string_view study_instance_uid, bool is_resubmission);
   StoreOutcome refuse_unidentified_instance(const Error& error, const Caller& caller) override;
   bool has_models() const { return !options_.model_names.empty(); }
   const AccessLog& get_access_log() const override { return service_.get_access_log(); }
@@ -59,7 +64,7 @@ class DicomIntake final : public InstanceReceiver {
   // Counts and logs a refusal.
   StoreOutcome refuse_instance(const Error& error);
   Submission create_submission(const imaging::DicomAttributes& attributes, const Claimant& claimant,
-                               const Caller& caller, const Receipt& receipt) const;
+                               const Caller& caller, const Receipt& receipt, bool is_resubmission) const;
   StoreOutcome submit_document(const Submission& submission, const imaging::DicomAttributes& attributes,
                                const Error& cause);
   StoreOutcome submit_image(const Submission& submission, const imaging::DicomAttributes& attributes,

@@ -146,6 +146,17 @@ std::string derive_uid(std::string_view purpose, const std::string& identity) {
   return fmt::format("2.25.{}", uuid);
 }
 
+bool is_derived_uid(std::string_view uid) {
+  constexpr std::string_view kUuidRoot = "2.25.";
+  absl::uint128 uuid;
+  return uid.starts_with(kUuidRoot) && absl::SimpleAtoi(std::string(uid.substr(kUuidRoot.size())), &uuid) &&
+         (absl::Uint128High64(uuid) >> 12 & 0xf) == 8;
+}
+
+std::string format_report_description(const model::Manifest& manifest) {
+  return fmt::format("Model scores: {:.48}", manifest.name);
+}
+
 ResultInstance derive_report_instance(const std::string& identity, const std::string& series_identity) {
   return {UID_EnhancedSRStorage, derive_uid("series", series_identity), derive_uid("instance", identity)};
 }

@@ -28,6 +28,10 @@ Result<ReportSubject> parse_subject(const RequestRecord& record, std::string_vie
 
 // The form 2.25.<UUID>, with a version 8 UUID from a digest.
 std::string derive_uid(std::string_view purpose, const std::string& identity);
+// Whether `uid` has that form. A PACS that replaces UIDs generates none.
+bool is_derived_uid(std::string_view uid);
+// The Series Description of a report with a result.
+std::string format_report_description(const model::Manifest& manifest);
 
 // An instance that a gateway stores in the study of an image.
 struct ResultInstance {

@@ -177,7 +177,7 @@ Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, st
   const ResultInstance report = derive_report_instance(subject.identity, subject.series_identity);
   const std::string description = record.state == RequestState::kFailed
                                       ? "Model failure: no scores"
-                                      : fmt::format("Model scores: {:.48}", record.version->manifest.name);
+                                      : format_report_description(record.version->manifest);
   TWINFER_RETURN_IF_ERROR(write_document_header({sop_class_uid, report.series_instance_uid, report.sop_instance_uid},
                                                 "9001", description, *dataset));
   const std::string evidence =

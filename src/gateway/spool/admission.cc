@@ -197,17 +197,6 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
                     is_result_budget ? "result_limit_mib" : "spool_limit_mib", option_bytes >> 20);
 }
 
-// `rows` are those of the note's study. The wildcard stands for an unknown list, so it marks no image.
-// Under another patient than the note's, an image may be the correction, so only the PACS can retract its report.
-void mark_rejected_images(Transaction& transaction, const wire::Exclusion& note, std::span<RequestRow> rows) {
-  for (RequestRow& row : rows) {
-    if (row.stored && std::ranges::count(note.rejected_uids(), row.get_image().sop_instance_uid()) > 0 &&
-        !has_other_patient(note.identifiers(), row.get_image()) && is_report_rejected(transaction, row)) {
-      mark_image_outdated(transaction, row);
-    }
-  }
-}
-
 std::optional<HoldCause> find_replay_cause(Transaction& transaction, const wire::ImageIdentifiers& image) {
   const wire::SpoolState& state = transaction.get_state();
   if (state.is_restore_open() && transaction.get_tombstones().is_image_cancelled(image)) {
@@ -387,6 +376,8 @@ Result<std::vector<Result<Acceptance>>> Admission::add_instance(std::span<const 
 // The hold needs no check of the order, since it undoes nothing.
 Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<Receipt>& receipt) {
   const wire::ImageIdentifiers& image = note.identifiers();
+  const std::set<std::string> listed_uids(note.rejected_uids().begin(), note.rejected_uids().end());
+  abbreviate_rejected_uids(note);
   note.set_cause(std::string(kRejectionNoteCause));
   note.set_is_temporary(false);
   note.set_message_id(receipt ? receipt->message_id : 0);
@@ -405,7 +396,7 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
           return row.stored && !row.stored->released_notes().empty() && !is_report_rejected(transaction, row);
         });
       }
-      mark_rejected_images(transaction, note, rows);
+      mark_rejected_images(transaction, note, listed_uids, rows);
     }
     reconcile_rows(transaction, RejectionNoteEvent(), rows);
     new_tombstones = transaction.get_tombstones().list_new_tombstones(transaction);

@@ -19,11 +19,13 @@ std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark m
 
 // An acknowledgement covers one absence of the image, so it ends when the PACS has the image again.
 void apply_acknowledgement(wire::SpooledRequest& stored, wire::RecheckState& state) {
-  stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() && state.is_orphaned());
+  stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() &&
+                                        (state.is_orphaned() || state.needs_review()));
   if ((stored.is_copy_alert_acknowledged() && state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED) ||
       (state.is_duplicate_acknowledged() && state.alert() == wire::RecheckState::ALERT_DUPLICATE_EXPOSURE)) {
     state.clear_alert();
     state.clear_alert_detail();
+    state.clear_misfiled_instance_uids();
   }
 }
 
@@ -34,7 +36,7 @@ std::vector<RecheckedRequest> load_undamaged_requests(Transaction& transaction, 
     if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
       requests.push_back({*id, copy_without_result(transaction, row), may_lack_transmissions(transaction, row),
                           transaction.read_version(row.stored->version_id()), row.event_number,
-                          row.stored->is_image_outdated() && is_report_rejected(transaction, row)});
+                          is_result_rejected(transaction, row)});
     }
   }
   return requests;

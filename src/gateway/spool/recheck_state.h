@@ -11,7 +11,7 @@ struct RecheckedRequest {
   RequestId id;
   wire::SpooledRequest stored;                         // Without its logits.
   bool is_restored = false;                            // A restore may have lost the record of a transmission.
-  std::shared_ptr<const model::ModelVersion> version;  // Null if it is damaged, or if the request is erased.
+  std::shared_ptr<const model::ModelVersion> version;  // Null if it is damaged.
   uint64_t event_number = 0;                           // Of its acceptance.
   bool is_rejected = false;  // A rejection note that the gateway has received lists its image.
 };

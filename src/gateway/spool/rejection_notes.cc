@@ -2,8 +2,11 @@
 // patient. The id of a REJECTED_ORIGINAL is such an id, followed by the digest of the original's patient.
 #include "gateway/spool/rejection_notes.h"
 
+#include <absl/strings/str_join.h>
+
 #include "gateway/reconciliation/decision.h"
 #include "gateway/spool/identifier_index.h"
+#include "gateway/spool/patient_digests.h"
 #include "gateway/spool/tombstone_store.h"
 #include "imaging/dicom_attributes.h"
 
@@ -16,32 +19,16 @@ struct KeyedNote {
   std::string digest_key;
 
   std::string compute_digest(std::string_view field_name, const std::string& value) const {
-    return value.empty() ? ""
-                         : SpoolKey::compute_keyed_digest(model::view_as_bytes(digest_key),
-                                                          fmt::format("note:{}:{}", field_name, value));
+    return compute_field_digest(digest_key, field_name, value);
   }
   std::string compute_instance_digest(const wire::ImageIdentifiers& study, std::string_view uid) const {
     return compute_digest("instance", fmt::format("{}\\{}", uid, study.study_instance_uid()));
-  }
-  // The fields that has_other_patient() reads.
-  wire::ImageIdentifiers compute_patient_digests(const wire::ImageIdentifiers& image) const {
-    wire::ImageIdentifiers patient;
-    patient.set_patient_id(compute_digest("id", image.patient_id()));
-    patient.set_issuer_of_patient_id(compute_digest("issuer", image.issuer_of_patient_id()));
-    patient.set_patient_issuer_uid(compute_digest("issuer UID", image.patient_issuer_uid()));
-    patient.set_study_instance_uid(compute_digest("study", image.study_instance_uid()));
-    patient.set_name_tag(compute_digest("name", image.name_tag()));
-    patient.set_birth_date_tag(compute_digest("birth date", image.birth_date_tag()));
-    if (image.has_patient_digest()) {
-      patient.set_patient_digest(compute_digest("name and birth date", image.patient_digest()));
-    }
-    return patient;
   }
   // `id_prefix` precedes the digest of `note_uid` and of the patient of `image`.
   wire::Tombstone create_patient_tombstone(wire::Tombstone::Kind kind, const std::string& id_prefix,
                                            const wire::ImageIdentifiers& image,
                                            const std::string& note_uid = "") const {
-    const wire::ImageIdentifiers patient = compute_patient_digests(image);
+    const wire::ImageIdentifiers patient = compute_patient_digests(digest_key, image);
     wire::Tombstone result =
         create_tombstone(kind, id_prefix + compute_digest("patient", note_uid + "\\" + patient.SerializeAsString()));
     *result.mutable_patient() = patient;
@@ -85,7 +72,7 @@ TombstoneMap derive_originals(const KeyedNote& note, std::span<const RequestRow>
   for (const RequestRow& row : study_rows) {
     const wire::ImageIdentifiers& image = row.get_image();
     if (!row.stored || !note.tombstone.has_patient() ||
-        note.compute_patient_digests(image).patient_id() != note.tombstone.patient().patient_id() ||
+        compute_patient_digests(note.digest_key, image).patient_id() != note.tombstone.patient().patient_id() ||
         (note.tombstone.id() != note.compute_single_image_id(image) &&
          !note.tombstone.id().starts_with(note.compute_instance_digest(image, imaging::kAllInstances)))) {
       continue;
@@ -108,7 +95,7 @@ std::vector<std::string> list_rejecting_notes(Transaction& transaction, const wi
   std::vector<std::string> ids;
   std::optional<std::vector<RequestRow>> study_rows;
   const auto is_corrected_image = [&](const KeyedNote& note) {
-    const wire::ImageIdentifiers patient = note.compute_patient_digests(image);
+    const wire::ImageIdentifiers patient = compute_patient_digests(note.digest_key, image);
     if (!note.tombstone.has_patient() || !has_other_patient(note.tombstone.patient(), patient)) {
       return false;
     }
@@ -154,6 +141,14 @@ void store_unknown_tombstones(Transaction& transaction, const TombstoneMap& tomb
 std::vector<RequestRow> load_study_rows(Transaction& transaction, const wire::ImageIdentifiers& image) {
   return load_rows(transaction,
                    list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid()));
+}
+
+void abbreviate_rejected_uids(wire::Exclusion& note) {
+  constexpr size_t kMaxListByteCount = 1024;
+  if (absl::StrJoin(note.rejected_uids(), "\\").size() > kMaxListByteCount) {
+    note.clear_rejected_uids();
+    note.add_rejected_uids(imaging::kAllInstances);
+  }
 }
 
 bool store_note_tombstones(Transaction& transaction, const wire::Exclusion& note) {

@@ -11,6 +11,8 @@ namespace twinfer::gateway {
 // Of every request in the study of `image`.
 std::vector<RequestRow> load_study_rows(Transaction& transaction, const wire::ImageIdentifiers& image);
 
+// Tombstones never expire, so the wildcard replaces a long list. It then holds every later report of the study.
+void abbreviate_rejected_uids(wire::Exclusion& note);
 // `note` has its time. Requires an exclusive transaction. Returns whether it is a duplicate: a stored note has its SOP
 // instance UID and its patient, and lists all its images.
 bool store_note_tombstones(Transaction& transaction, const wire::Exclusion& note);
@@ -23,6 +25,10 @@ bool store_rejected_originals(Transaction& transaction, const wire::ImageIdentif
 bool is_image_rejected(Transaction& transaction, const wire::ImageIdentifiers& image);
 // The same for a request, without the notes from which it is released.
 bool is_report_rejected(Transaction& transaction, const RequestRow& row);
+// The same if a note has listed the image itself since its last transmission, and not only the wildcard.
+inline bool is_result_rejected(Transaction& transaction, const RequestRow& row) {
+  return row.stored && row.stored->is_image_outdated() && is_report_rejected(transaction, row);
+}
 // For a note in the PACS. Also true if the request is released from a note whose own UID is unknown. Does not block.
 bool is_released_from_note(const TombstoneStore& store, const wire::SpooledRequest& request,
                            const std::string& note_uid);

@@ -284,6 +284,7 @@ Result<std::optional<WorklistPriority>> ReportQueue::start_message(const LeasedR
     }
     record_start(report, start.reference, row, delivery);
     delivery.clear_retraction_mask();  // The PACS has confirmed the image since.
+    delivery.clear_former_order_mask();
     record_sent_subject(start.subject, delivery);
     store_site_findings(start.findings, row.stored.value());
     delivery.set_sent_priority(std::max(delivery.sent_priority(), uint32_t(start.priority)));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/core/site_findings.h"
 #include "gateway/rendering/report.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
@@ -62,6 +63,29 @@ std::string derive_format1_reference(Transaction& transaction, const RequestRow&
                                          : "";
 }
 
+// A recheck looks there for the image's present order.
+void record_correction_study(const wire::ImageIdentifiers& correction, RequestRow& row) {
+  if (find_delivery(row.stored.value(), kHl7Destination) != nullptr &&
+      correction.study_instance_uid() != row.get_image().study_instance_uid()) {
+    row.stored->set_correction_study_uid(correction.study_instance_uid());
+  }
+}
+
+// A changed filter may also exclude an unchanged image, which says nothing against its result.
+void record_refused_correction(const RefusalEvent& refusal, RequestRow& row) {
+  wire::SpooledRequest& stored = row.stored.value();
+  record_correction_study(refusal.identifiers, row);
+  const auto input = refusal.inputs.find(stored.version_id());
+  const std::string& tags = row.get_image().content_tags();
+  if (input != refusal.inputs.end() && input->second.is_ineligible &&
+      (input->second.input_digest != stored.input_digest() ||
+       (!tags.empty() && tags != refusal.identifiers.content_tags()))) {
+    stored.set_ineligible_content_tags(refusal.identifiers.content_tags());
+  } else if (!stored.is_image_outdated()) {
+    stored.clear_ineligible_content_tags();
+  }
+}
+
 void supersede_request(Transaction& transaction, RequestRow& row, RequestContents& successor) {
   transaction.execute_statement(
       "UPDATE requests SET key_digest = NULL, instance_digest = NULL, input_digest = NULL WHERE id = ?1", {row.id});
@@ -92,6 +116,7 @@ void supersede_request(Transaction& transaction, RequestRow& row, RequestContent
       }
     }
     row.stored->set_superseding_id(successor.id);
+    record_correction_study(successor.stored.origin().identifiers(), row);
   }
   apply_report_event(transaction, row, ReportEvent::kSupersede);
 }
@@ -281,6 +306,22 @@ void mark_image_outdated(Transaction& transaction, RequestRow& row) {
   save_row(transaction, row);
 }
 
+void mark_rejected_images(Transaction& transaction, const wire::Exclusion& note, const std::set<std::string>& uids,
+                          std::span<RequestRow> rows) {
+  for (RequestRow& row : rows) {
+    if (!row.stored || !uids.contains(row.get_image().sop_instance_uid())) {
+      continue;
+    }
+    if (has_other_patient(note.identifiers(), row.get_image())) {
+      row.stored->set_has_other_patients_note(true);
+      request_recheck(*row.stored);
+      save_row(transaction, row);
+    } else if (is_report_rejected(transaction, row)) {
+      mark_image_outdated(transaction, row);
+    }
+  }
+}
+
 void append_history(RequestRow& row, const wire::EvaluationHistory& addition) {
   if (!has_no_outcome(row)) {
     return;
@@ -300,7 +341,9 @@ void append_history(RequestRow& row, const wire::EvaluationHistory& addition) {
 }
 
 bool may_lack_transmissions(Transaction& transaction, const RequestRow& row) {
-  return row.event_number <= transaction.get_state().uncertain_event_count();
+  // A report that has ended since the restore has got its reference then.
+  return row.event_number <= transaction.get_state().uncertain_event_count() &&
+         (!row.reports.empty() || !row.stored || !row.stored->report_reference().empty());
 }
 
 std::string find_report_reference(Transaction& transaction, const RequestRow& row) {
@@ -348,6 +391,13 @@ Decision reconcile_rows(Transaction& transaction, const Event& event, std::span<
   }
   Decision decision = decide_actions(event, records);
   if (submitted != nullptr && decision.status.is_ok() && !decision.equal_index) {
+    for (const Action& action : decision.actions) {  // An inherited priority comes with its timeout.
+      const std::optional<wire::SpooledRequest>& predecessor = rows[action.record_index].stored;
+      if (predecessor && Priority(predecessor->priority()) == decision.priority &&
+          decision.priority < Priority(submitted->stored.priority())) {
+        submitted->stored.set_timeout_us(predecessor->timeout_us());
+      }
+    }
     submitted->stored.set_priority(uint32_t(decision.priority));
     submitted->hold_cause = decision.hold_cause;
     if (const Status status = check_new_request(); !status.is_ok()) {
@@ -358,6 +408,7 @@ Decision reconcile_rows(Transaction& transaction, const Event& event, std::span<
     apply_action(transaction, event, action, rows[action.record_index], submitted);
   }
   for (const size_t index : decision.outdated_indexes) {
+    record_refused_correction(std::get<RefusalEvent>(event), rows[index]);
     mark_image_outdated(transaction, rows[index]);
   }
   return decision;

@@ -22,6 +22,10 @@ void append_history(RequestRow& row, const wire::EvaluationHistory& addition);
 
 // Sets `is_image_outdated` of an undamaged record, and saves `row`.
 void mark_image_outdated(Transaction& transaction, RequestRow& row);
+// `rows` are those of the study of `note`, which lists `uids`. Under another patient than the note's, an image may be
+// the correction, so only the PACS can retract its report.
+void mark_rejected_images(Transaction& transaction, const wire::Exclusion& note, const std::set<std::string>& uids,
+                          std::span<RequestRow> rows);
 
 // Whether a restore may have lost the record of a transmission of the request's report.
 bool may_lack_transmissions(Transaction& transaction, const RequestRow& row);

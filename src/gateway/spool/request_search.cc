@@ -5,7 +5,9 @@
 #include "gateway/core/image_identifiers.h"
 #include "gateway/spool/exclusion_table.h"
 #include "gateway/spool/recent_changes.h"
+#include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/retraction_queue.h"
 #include "gateway/spool/tombstone_effects.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -40,7 +42,10 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
                                  .model_name = version != nullptr ? version->manifest.name : "",
                                  .is_leased = row.pending && row.pending->due_us > transaction.get_clock_us(),
                                  .reports = row.reports,
-                                 .event_number = row.event_number});
+                                 .event_number = row.event_number,
+                                 .is_restored = may_lack_transmissions(transaction, row),
+                                 .is_rejected = is_result_rejected(transaction, row),
+                                 .version = version});
     }
   }
   const std::vector<std::optional<wire::Exclusion>> exclusions = load_exclusions(transaction, ids);
@@ -255,6 +260,11 @@ std::vector<std::string> convert_to_row_ids(std::span<const RequestId> ids) {
   return row_ids;
 }
 
+void sort_by_acceptance(std::vector<FoundRequest>& requests) {
+  std::ranges::stable_sort(requests, {},
+                           [](const FoundRequest& request) { return request.stored.acceptance_time_us(); });
+}
+
 using TombstoneFactory = std::function<void(const FoundRequest&, TombstoneBatch&)>;
 
 // With `selector`, its present matches count besides `ids`.
@@ -277,7 +287,8 @@ Status check_batch_order(Transaction& transaction, const Receipt& receipt, std::
 // Reads each batch again in the transaction that changes it, since a report may have left after the search.
 // `further_batches` follow those of the requests.
 Status change_matches(SpoolDatabase& database, SearchResult& matches, const std::optional<Receipt>& receipt,
-                      const TombstoneFactory& add_tombstones, const std::vector<TombstoneBatch>& further_batches = {}) {
+                      const TombstoneFactory& add_tombstones, bool is_erasure = false,
+                      const std::vector<TombstoneBatch>& further_batches = {}) {
   std::vector<TombstoneBatch> batches((matches.requests.size() + kBatchSize - 1) / kBatchSize);
   std::vector<std::vector<std::string>> batch_ids(batches.size() + further_batches.size());
   for (size_t index = 0; index < matches.requests.size(); ++index) {
@@ -288,7 +299,8 @@ Status change_matches(SpoolDatabase& database, SearchResult& matches, const std:
   matches.requests.clear();
   return database.get_tombstones().add_tombstones(
       batches, [&](Transaction& transaction, size_t index) { add_matches(transaction, batch_ids[index], {}, matches); },
-      [&](Transaction& transaction, size_t index) {
+      [&](Transaction& transaction, size_t index) -> Status {
+        TWINFER_RETURN_IF_ERROR(is_erasure ? check_no_retraction(transaction, batch_ids[index]) : Status());
         return receipt ? check_batch_order(transaction, *receipt, batch_ids[index],
                                            index == 0 ? matches.selector : std::nullopt)
                        : Status();
@@ -435,9 +447,21 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
     result.are_exclusions_selected = false;
     TWINFER_RETURN_IF_ERROR(add_image_exclusions(database, result.requests[0], result));
   }
-  std::ranges::stable_sort(result.requests, {},
-                           [](const FoundRequest& request) { return request.stored.acceptance_time_us(); });
+  sort_by_acceptance(result.requests);
   return result;
+}
+
+Status add_former_versions(SpoolDatabase& database, std::span<const RequestId> ids, SearchResult& matches) {
+  TWINFER_ASSIGN_OR_RETURN(SearchResult versions, load_matches(database, convert_to_row_ids(ids)));
+  TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, versions));
+  for (FoundRequest& request : versions.requests) {
+    matches.kept_copy_ids.erase(request.id);
+    if (std::ranges::count(matches.requests, request.id, &FoundRequest::id) == 0) {
+      matches.requests.push_back(std::move(request));
+    }
+  }
+  sort_by_acceptance(matches.requests);
+  return {};
 }
 
 Status record_selector_change(SpoolDatabase& database, const RequestSelector& selector) {
@@ -507,7 +531,8 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
     }
   };
   // Oldest first, since a repeated search reaches a superseded request only through its successor.
-  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, receipt, add_erasure, further_batches));
+  TWINFER_RETURN_IF_ERROR(
+      change_matches(database, matches, receipt, add_erasure, /*is_erasure=*/true, further_batches));
   TWINFER_RETURN_IF_ERROR(database.erase_stale_copies());
   return matches;
 }

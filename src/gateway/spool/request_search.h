@@ -26,6 +26,11 @@ struct FoundRequest {
   // Not selected itself, but withdrawn by the image of a matching exclusion, or superseded by such a request.
   bool is_corrected_by_exclusion = false;
 
+  // See RecheckedRequest.
+  bool is_restored = false;
+  bool is_rejected = false;
+  std::shared_ptr<const model::ModelVersion> version;
+
   bool is_pending() const { return !is_damaged && RequestState(stored.state()) == RequestState::kPending; }
 };
 
@@ -56,6 +61,8 @@ struct SearchResult {
 };
 
 Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector);
+// Moves `ids` from the kept copies to the matches, with the requests that they supersede.
+Status add_former_versions(SpoolDatabase& database, std::span<const RequestId> ids, SearchResult& matches);
 // Precedes a cancellation or an erasure, which also concerns the scans that are still being received.
 Status record_selector_change(SpoolDatabase& database, const RequestSelector& selector);
 // The next two add tombstones: see TombstoneStore::add_tombstones(). They return `matches` as they were in the
@@ -65,7 +72,7 @@ Status record_selector_change(SpoolDatabase& database, const RequestSelector& se
 Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause,
                                      const std::optional<Receipt>& receipt = {});
 // Deletes every row of the requests and exclusions, and refuses the selected ones' images from then on. The outcome of
-// a running request is then discarded.
+// a running request is then discarded. See also check_no_retraction().
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches,
                                     const std::optional<Receipt>& receipt = {});
 // Follows erase_requests(), which refuses further copies of its images. Erases those that `selector` matches and that

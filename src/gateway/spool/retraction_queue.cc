@@ -7,6 +7,7 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/study_state.h"
+#include "imaging/dicom/character_set.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -15,27 +16,63 @@ wire::Delivery* find_hl7_delivery(RequestRow& row) {
   return row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
 }
 
-// Without an accession number on both sides, the study stands for the order.
-bool has_other_order(const wire::ImageIdentifiers& image, const wire::Hl7Subject& subject,
-                     const wire::ImageIdentifiers& other_image, const wire::Hl7Subject& other_subject) {
+// False if a receiver may file both under one order. Without an accession number on both sides, the study stands for
+// it.
+bool has_separate_order(const wire::ImageIdentifiers& image, const wire::Hl7Subject& subject,
+                        const wire::ImageIdentifiers& other_image, const wire::Hl7Subject& other_subject) {
   return subject.accession_number().empty() || other_subject.accession_number().empty()
              ? image.study_instance_uid() != other_image.study_instance_uid()
              : subject.accession_number() != other_subject.accession_number();
 }
 
-// The retraction would then follow the newer result in the same order. That result gets its own if it is wrong.
-bool is_replaced_at_receiver(Transaction& transaction, const RequestRow& row, const wire::Hl7Subject& subject) {
+// A bit for each of list_sent_subjects().
+uint32_t select_other_orders(const wire::SpooledRequest& stored, const wire::ImageIdentifiers& other_image,
+                             const wire::Hl7Subject& other_subject) {
+  const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  const wire::Delivery* delivery = find_delivery(stored, kHl7Destination);
+  const auto subjects = delivery != nullptr ? list_sent_subjects(*delivery, image) : std::vector<wire::Hl7Subject>();
+  uint32_t mask = 0;
+  for (size_t index = 0; index < subjects.size(); ++index) {
+    mask |= uint32_t(has_separate_order(image, subjects[index], other_image, other_subject) ||
+                     has_other_order_number(subjects[index], other_subject))
+            << index;
+  }
+  return mask;
+}
+
+// Queues each at most once.
+void queue_order_retraction(Transaction& transaction, RequestRow& row, uint32_t subject_mask) {
+  if (wire::Delivery* delivery = find_hl7_delivery(row)) {
+    queue_retraction(transaction, row, subject_mask & ~delivery->former_order_mask());
+    delivery->set_former_order_mask(delivery->former_order_mask() | subject_mask);
+  }
+}
+
+// The deliveries of the successors whose messages a receiver may file in place of the one with `subject`.
+std::vector<wire::Delivery> list_replacements(Transaction& transaction, const RequestRow& row,
+                                              const wire::Hl7Subject& subject) {
+  std::vector<wire::Delivery> deliveries;
   std::set<std::string> visited_ids;
   for (std::optional<RequestRow> next = row; next && next->stored && visited_ids.insert(next->id).second;
        next = load_row(transaction, std::string(next->stored->superseding_id()))) {
     const wire::Delivery* delivery = find_hl7_delivery(*next);
-    if (next->id != row.id && delivery != nullptr && delivery->start_token() != 0 &&
-        delivery->outcome() != wire::REPORT_OUTCOME_DROPPED && !has_other_patient(row.get_image(), next->get_image()) &&
-        !has_other_order(row.get_image(), subject, next->get_image(), get_sent_subject(*delivery, next->get_image()))) {
-      return true;
+    if (next->id != row.id && delivery != nullptr && delivery->outcome() != wire::REPORT_OUTCOME_DROPPED &&
+        delivery->outcome() != wire::REPORT_OUTCOME_CANCELLED &&
+        !has_other_patient(row.get_image(), next->get_image()) &&
+        !has_separate_order(row.get_image(), subject, next->get_image(),
+                            get_sent_subject(*delivery, next->get_image()))) {
+      deliveries.push_back(*delivery);
     }
   }
-  return false;
+  return deliveries;
+}
+
+// A restore may have lost a successor, or the record of its message. A resend or its release then settles that.
+bool may_have_lost_replacement(Transaction& transaction, const RequestRow& row,
+                               const std::vector<wire::Delivery>& replacements) {
+  return may_lack_transmissions(transaction, row) &&
+         (transaction.get_state().is_replay_expected() ||
+          std::ranges::count(replacements, wire::REPORT_OUTCOME_UNSPECIFIED, &wire::Delivery::outcome) > 0);
 }
 
 void remove_retractions(Transaction& transaction, const std::string& id, std::optional<RequestRow>& row,
@@ -64,33 +101,73 @@ void queue_retraction(Transaction& transaction, RequestRow& row, uint32_t subjec
   }
 }
 
-Status queue_retractions_of_former_orders(SpoolDatabase& database, const RequestRecord& successor,
-                                          const wire::Hl7Subject& subject) {
+Result<std::vector<DueRetraction>> queue_retractions_of_former_orders(SpoolDatabase& database,
+                                                                      const RequestRecord& successor,
+                                                                      const wire::Hl7Subject& subject) {
   std::set<std::string> ids;
   for (const RequestId& id : successor.sent_predecessor_ids) {
     ids.insert(id.to_bytes());
   }
-  return ids.empty() ? Status() : database.run_concurrent({}, [&](Transaction& transaction) {
-    std::optional<RequestRow> successor_row = load_row(transaction, successor.id.to_bytes());
-    const wire::Delivery* successor_delivery = successor_row ? find_hl7_delivery(*successor_row) : nullptr;
-    if (successor_delivery == nullptr ||
-        (successor_delivery->start_token() != 0 &&  // A retry for the same order repeats no retraction.
-         successor_delivery->sent_subject().accession_number() == subject.accession_number())) {
-      return Status();
-    }
-    for (RequestRow& row : lock_rows(transaction, ids)) {
+  if (ids.empty()) {
+    return std::vector<DueRetraction>();
+  }
+  return database.run_concurrent({}, [&](Transaction& transaction) -> Result<std::vector<DueRetraction>> {
+    std::vector<DueRetraction> preceding_retractions;
+    const std::optional<RequestRow> successor_row = load_row(transaction, successor.id.to_bytes());
+    for (RequestRow& row :
+         lock_rows(transaction, successor_row && successor_row->stored ? ids : std::set<std::string>())) {
       const wire::Delivery* delivery = find_hl7_delivery(row);
-      const auto subjects =
-          delivery != nullptr ? list_sent_subjects(*delivery, row.get_image()) : std::vector<wire::Hl7Subject>();
-      for (size_t index = 0; index < subjects.size(); ++index) {
-        if (has_other_order(row.get_image(), subjects[index], successor_row->get_image(), subject)) {
-          queue_retraction(transaction, row, 1U << index);
-        }
+      if (delivery == nullptr) {
+        continue;
       }
+      const wire::ImageIdentifiers& image = successor_row.value().get_image();
+      queue_order_retraction(transaction, row, select_other_orders(row.stored.value(), image, subject));
       save_row(transaction, row);
+      const wire::Hl7Subject sent_subject = get_sent_subject(*delivery, row.get_image());
+      const wire::Delivery* own_delivery = find_delivery(successor_row.value().stored.value(), kHl7Destination);
+      if (own_delivery != nullptr && own_delivery->start_token() == 0 && delivery->retraction_mask() % 2 == 1 &&
+          has_other_order_number(sent_subject, subject) &&
+          !has_separate_order(row.get_image(), sent_subject, image, subject)) {
+        preceding_retractions.push_back({*RequestId::parse_bytes(row.id), row.get_image()});
+      }
+    }
+    return preceding_retractions;
+  });
+}
+
+uint32_t compute_former_order_mask(const wire::SpooledRequest& stored, const std::string& study_uid,
+                                   const std::string& accession_number) {
+  const wire::Delivery* delivery = find_delivery(stored, kHl7Destination);
+  if (delivery == nullptr ||
+      !imaging::is_ascii(get_sent_subject(*delivery, stored.origin().identifiers()).accession_number())) {
+    return 0;
+  }
+  wire::ImageIdentifiers image;
+  image.set_study_instance_uid(study_uid);
+  return select_other_orders(stored, image, create_hl7_subject({.accession_number = accession_number}));
+}
+
+Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t subject_mask) {
+  return database.run_concurrent({}, [&](Transaction& transaction) {
+    if (std::optional<RequestRow> row = lock_row(transaction, id.to_bytes()); row && row->stored) {
+      queue_order_retraction(transaction, *row, subject_mask);
+      row->stored->set_is_withdrawn(true);
+      save_row(transaction, *row);
     }
     return Status();
   });
+}
+
+Status check_no_retraction(Transaction& transaction, std::span<const std::string> ids) {
+  for (RequestRow& row : load_rows(transaction, ids)) {
+    if (const wire::Delivery* delivery = find_hl7_delivery(row); delivery && delivery->retraction_mask() != 0) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the HL7 receiver has not acknowledged the retraction of request {0:02x}; repeat the erasure "
+                        "once it has, or correct the result there and call POST /v1/reports/{0:02x}/drop",
+                        fmt::join(model::view_as_bytes(row.id), ""));
+    }
+  }
+  return {};
 }
 
 Result<bool> drop_retraction(SpoolDatabase& database, RequestId id, const std::function<void()>& log_command) {
@@ -140,15 +217,26 @@ Result<std::optional<LeasedRetraction>> start_retraction(SpoolDatabase& database
   return database.run_concurrent(
       {get_study_lock_subject(study_uid)}, [&](Transaction& transaction) -> Result<std::optional<LeasedRetraction>> {
         std::optional<RequestRow> row = lock_row(transaction, id);
-        const wire::Delivery* delivery = row ? find_hl7_delivery(*row) : nullptr;
+        wire::Delivery* delivery = row ? find_hl7_delivery(*row) : nullptr;
         if (delivery == nullptr || delivery->retraction_mask() == 0) {
           remove_retractions(transaction, id, row, UINT32_MAX);
           return std::optional<LeasedRetraction>();
         }
         const auto index = size_t(std::countr_zero(delivery->retraction_mask()));
         const wire::Hl7Subject subject = list_sent_subjects(*delivery, retraction.image).at(index);
-        if (is_replaced_at_receiver(transaction, *row, subject)) {
+        const std::vector<wire::Delivery> replacements = list_replacements(transaction, *row, subject);
+        // The retraction would follow the newer result in the same order. That result gets its own if it is wrong.
+        if (const auto sent = std::ranges::find_if(replacements, &wire::Delivery::start_token);
+            sent != replacements.end()) {
+          if (sent->outcome() == wire::REPORT_OUTCOME_UNSPECIFIED) {  // The receiver may never accept it.
+            return std::optional<LeasedRetraction>();
+          }
+          delivery->set_is_retraction_omitted(delivery->is_retraction_omitted() ||
+                                              has_other_order_number(subject, sent->sent_subject()));
           remove_retractions(transaction, id, row, 1U << index);
+          return std::optional<LeasedRetraction>();
+        }
+        if (delivery->former_order_mask() == 0 && may_have_lost_replacement(transaction, *row, replacements)) {
           return std::optional<LeasedRetraction>();
         }
         TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, id, row->stored));

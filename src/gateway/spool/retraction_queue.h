@@ -29,8 +29,21 @@ void queue_retraction(Transaction& transaction, RequestRow& row, uint32_t subjec
 // Queues those of the predecessors of `successor` that were sent for another order than that of `subject`. Another
 // patient alone may be a merge of two Patient IDs. Call it once the PACS has confirmed the successor's image, which may
 // otherwise be an outdated copy, and before its message starts.
-Status queue_retractions_of_former_orders(SpoolDatabase& database, const RequestRecord& successor,
-                                          const wire::Hl7Subject& subject);
+// Returns those that must precede that message, since a receiver may file both under one order.
+Result<std::vector<DueRetraction>> queue_retractions_of_former_orders(SpoolDatabase& database,
+                                                                      const RequestRecord& successor,
+                                                                      const wire::Hl7Subject& subject);
+
+// The mask of the subjects that were sent for another order than the one that the PACS has for the image. An accession
+// number outside ASCII is no evidence, since the PACS may have dropped characters from it.
+uint32_t compute_former_order_mask(const wire::SpooledRequest& stored, const std::string& study_uid,
+                                   const std::string& accession_number);
+// Queues those of them whose retraction was never queued for that cause. A resend of the image then gets a new request.
+Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t subject_mask);
+
+// An erasure would delete the identifiers that a queued retraction needs, so this returns kUnavailable if one of `ids`
+// has one.
+Status check_no_retraction(Transaction& transaction, std::span<const std::string> ids);
 
 // Unless the request has an undelivered report. Returns whether it had a retraction, and first calls `log_command`,
 // which may be null.
@@ -39,7 +52,7 @@ Result<bool> drop_retraction(SpoolDatabase& database, RequestId id, const std::f
 // Each returns the first ones above `after_id`, by request id.
 std::vector<RequestId> list_retraction_ids(Transaction& transaction, RequestId after_id, size_t max_count);
 Result<std::vector<DueRetraction>> list_due_retractions(SpoolDatabase& database, RequestId after_id, size_t max_count);
-// Takes the study's lease. Absent if the study has another one, or if the retraction is no longer needed.
+// Takes the study's lease. Absent if the study has another one, or if the retraction must wait or is no longer needed.
 Result<std::optional<LeasedRetraction>> start_retraction(SpoolDatabase& database, const DueRetraction& retraction,
                                                          Duration lease_duration);
 // Releases the lease.

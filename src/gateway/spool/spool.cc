@@ -1,6 +1,7 @@
 #include "gateway/spool/spool.h"
 
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/expired_reports.h"
 #include "gateway/spool/format1_conversion.h"
 #include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/log_origin.h"
@@ -93,9 +94,13 @@ bool delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
       transaction.execute_statement("UPDATE requests SET retention_start_us = NULLIF(?2, 0) WHERE id = ?1",
                                     {row.id, is_unfinished ? 0 : row.stored.value().retention_start_us()});
     } else if (!row.stored || !has_mark(row.stored->recheck(), RecheckMark::kMisfiled)) {
+      if (row.stored) {
+        store_expired_report(transaction, row.id, *row.stored);
+      }
       delete_row(transaction, row);
     }
   }
+  delete_old_expired_reports(transaction);
   return batch.size() < ids.size();
 }
 

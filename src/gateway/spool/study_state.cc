@@ -1,5 +1,7 @@
 #include "gateway/spool/study_state.h"
 
+#include <absl/strings/str_split.h>
+
 #include "gateway/reconciliation/decision.h"
 #include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/identifier_index.h"
@@ -53,6 +55,23 @@ void delete_ended_study_leases(Transaction& transaction) {
       {now_us - to_microseconds(kStudyTurnInterval), now_us + to_microseconds(kMaxStudyLeaseDuration)});
 }
 
+bool has_other_order_number(const wire::Hl7Subject& first, const wire::Hl7Subject& second) {
+  const auto list_values = [](const wire::Hl7Subject& subject) {
+    std::vector<std::string> values = absl::StrSplit(subject.filler_order_number(), '^');
+    values.insert(values.begin(), {subject.placer_order_number(), subject.requested_procedure_id()});
+    return values;
+  };
+  const std::vector<std::string> first_values = list_values(first);
+  const std::vector<std::string> second_values = list_values(second);
+  constexpr size_t kMaxValueCount = 5;  // Omits the type of the issuer's universal ID, which has a default.
+  for (size_t index = 0; index < std::min({first_values.size(), second_values.size(), kMaxValueCount}); ++index) {
+    if (!first_values[index].empty() && !second_values[index].empty() && first_values[index] != second_values[index]) {
+      return true;
+    }
+  }
+  return false;
+}
+
 WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
                                             const wire::Hl7Subject& subject) {
   WorklistPriority priority = WorklistPriority::kRoutine;
@@ -63,7 +82,8 @@ WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire
         row.stored->superseding_id().empty() && !row.stored->is_image_outdated() &&
         (!row.stored->recheck().is_orphaned() || row.stored->skips_query()) && !row.stored->recheck().is_retracted() &&
         !has_other_patient(image, row.get_image()) &&
-        get_sent_subject(*delivery, row.get_image()).accession_number() == subject.accession_number()) {
+        get_sent_subject(*delivery, row.get_image()).accession_number() == subject.accession_number() &&
+        !has_other_order_number(delivery->sent_subject(), subject)) {
       priority = std::max(priority, WorklistPriority(delivery->sent_priority()));
     }
   }

@@ -25,8 +25,11 @@ std::string format_study_lease_end(std::string_view id_column);
 // Requires an exclusive transaction.
 void delete_ended_study_leases(Transaction& transaction);
 
-// The highest priority that the receiver has acknowledged for the study and patient of `image` under the accession
-// number of `subject`, among the requests that are neither corrected nor orphaned. An administrator's release without
+// Whether a number or an issuer of the order differs. An absent one is no evidence.
+bool has_other_order_number(const wire::Hl7Subject& first, const wire::Hl7Subject& second);
+
+// The highest priority that the receiver has acknowledged for the study and patient of `image` under the order
+// of `subject`, among the requests that are neither corrected nor orphaned. An administrator's release without
 // the query overrides the PACS.
 WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
                                             const wire::Hl7Subject& subject);

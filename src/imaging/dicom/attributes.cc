@@ -51,13 +51,13 @@ std::string read_evidence_uids(DcmItem& dataset) {
     return "";
   }
   std::string uids;
-  for (DcmStack stack; studies->nextObject(stack, OFTrue).good() && uids.size() <= kMaxValueByteCount;) {
+  for (DcmStack stack; studies->nextObject(stack, OFTrue).good();) {
     if (OFString uid; stack.top()->getTag() == DCM_ReferencedSOPInstanceUID && stack.top()->isLeaf() &&
                       static_cast<DcmElement*>(stack.top())->getOFString(uid, 0).good()) {
       uids += (uids.empty() ? "" : "\\") + uid;
     }
   }
-  return uids.size() > kMaxValueByteCount ? kAllInstances : uids;
+  return uids;
 }
 
 std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
@@ -224,7 +224,7 @@ Result<DicomAttributes> read_dicom_attributes(std::string_view file_contents, bo
     attributes.lossy_compression = "01";
   }
   for (const AttributeField& field : get_attribute_fields()) {
-    if ((attributes.*field.member).size() > kMaxValueByteCount) {
+    if ((attributes.*field.member).size() > kMaxValueByteCount && field.member != &DicomAttributes::evidence_uids) {
       return make_attribute_error(field.tag, fmt::format("is longer than {} bytes", kMaxValueByteCount));
     }
   }

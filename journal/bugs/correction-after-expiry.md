@@ -1,0 +1,19 @@
+# A correction after the expiry, or of a report with changed UIDs, gave no alert
+
+**Found by.** A review of the documented limits (a model).
+
+**Symptom.** An image was moved to another patient after `result_retention_hours`. Its former report stayed, and nothing said so. The same held if the PACS had replaced the
+report's UIDs.
+
+**Cause.** The expiry deleted everything that a recheck needs, and a recheck searched reports only by their UIDs.
+
+**Fix.** A sent result leaves a document of keyed digests for 400 days, under the digest of its exposure time, or else of its UID. A later request for that image under another
+patient or order gets `duplicate_exposure` with the former report's UID, unless the report has moved along. For a wrong result whose report is not found, a recheck looks for the
+model's series under UIDs that no gateway derives.
+
+**Rejected.** Keeping the UIDs and the Patient ID for rechecks: the retention would no longer delete them, and each daily sweep would cover a year of requests.
+
+**Cost.** By its fields, about 0.3 kB per sent result outside both limits, one write per expiry, and one read per attempt and recheck. A correction after the expiry that gets no
+request stays unseen: a query needs the UIDs, which the retention deletes.
+
+**Test.** `test_correction_after_the_expiry_is_alerted` and `test_misfiled_report_with_changed_uids_is_alerted`.

@@ -1,0 +1,13 @@
+# A failed C-GET hid a rejection note
+
+**Found by.** An independent tester of the connectors (a model), with `failed_retrieval_hides_note`.
+
+**Symptom.** While the PACS could not read a note's file, the rejected image got its report.
+
+**Cause.** Failed sub-operations counted as a refusal of C-GET, since an image in a transfer syntax without a context gives the same status.
+
+**Fix.** For a Key Object Selection whose class the association has accepted, they defer the report.
+
+**Cost.** A selection that stays unreadable makes its study's reports overdue.
+
+**Test.** `test_failed_retrieval_of_a_note_defers_the_report`.
