@@ -53,6 +53,7 @@ FIXED_SLOW_SCRIPTS = {
     "large_masks_get_no_result",
     "largest_shares_cross_slow_link",
     "load_abandons_slow_scan",
+    "mask_area_counts_padding",
     "parallel_publications_fail",
     "planning_delays_restart",
     "publication_stops_dealers",
