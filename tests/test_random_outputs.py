@@ -186,6 +186,21 @@ def test_finding_that_calibration_lacks_gets_its_score(form, compile_model, eval
         np.testing.assert_allclose(values, outputs[output][0], rtol=0, atol=TOLERANCE)
 
 
+@pytest.mark.parametrize("factor", [1, 64])
+def test_clip_that_calibration_never_opens_hides_no_error(
+    factor, compile_model, evaluate_scans, healthy_scans, tmp_path
+):
+    builder = DetectorBuilder(0)
+    logits = builder.add_logits(builder.add_features("image"), 1, factor)
+    output = builder.add_node("Clip", logits, builder.add_constant(0), builder.add_constant(1))
+    path = builder.save_model(tmp_path / "model.onnx", output)
+    compile_model(path, activation=None, calibration=healthy_scans[0].parent)
+    results = evaluate_scans(path)
+    assert np.ptp([outputs[output].max() for _, outputs in results]) == 1
+    for result, outputs in results:
+        np.testing.assert_allclose(list(result["masks"].values()), outputs[output][0], rtol=0, atol=TOLERANCE)
+
+
 @KNOWN_ISSUE
 def test_ensemble_with_correlated_rounding_errors_is_accurate(compile_model, evaluate_scans, healthy_scans, tmp_path):
     builder = IdentityDetectorBuilder(0)

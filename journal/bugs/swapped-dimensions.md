@@ -28,3 +28,7 @@ are nearly equal. A square image is never checked. A nearly square one takes two
 `test_swapped_dimensions_without_visible_row_ends_are_refused`, whose second case is an expected failure.
 
 **Regression.** The shear test [refused tilted radiographs](tilted-radiograph.md).
+
+**The diagonal grid has no fix.** The refused picture of `test_diagonal_grid_is_no_swapped_dimensions` has 210 rows of 211 samples, which depend on `(row + column) mod 7`. That is the sample's index modulo 7, since 7 divides 210.
+So the file equals one of 211 rows of 210 with vertical stripes, whose Rows and Columns are swapped. Accepting the first scores the second. Anatomy tells them apart: of 240 radiographs in four non-square sizes,
+with grids of 5 to 40 gray levels at 30 to 60 degrees, none was refused.

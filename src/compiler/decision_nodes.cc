@@ -99,6 +99,20 @@ std::vector<DecisionNode> find_decision_nodes(const Graph& graph) {
   return decisions;
 }
 
+std::vector<NodeIndex> list_first_decisions(const Graph& graph, std::span<const DecisionNode> decisions) {
+  std::vector<NodeIndex> first_decisions;
+  std::vector<bool> depends_on_decision(graph.nodes.size());
+  for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
+    depends_on_decision[index] =
+        std::ranges::any_of(graph.nodes[index].inputs, [&](NodeIndex input) { return depends_on_decision[input]; });
+    if (!depends_on_decision[index] && std::ranges::count(decisions, index, &DecisionNode::index) > 0) {
+      first_decisions.push_back(index);
+      depends_on_decision[index] = true;
+    }
+  }
+  return first_decisions;
+}
+
 std::vector<bool> find_logit_nodes(const Graph& graph) {
   std::vector<bool> is_logit(graph.nodes.size());
   for (const GraphOutput& output : graph.outputs) {

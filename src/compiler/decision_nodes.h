@@ -17,6 +17,9 @@ struct DecisionNode {
 // In ascending order. `graph` is rewritten.
 std::vector<DecisionNode> find_decision_nodes(const Graph& graph);
 
+// Those of `decisions` that depend on no other one.
+std::vector<NodeIndex> list_first_decisions(const Graph& graph, std::span<const DecisionNode> decisions);
+
 // Indexed by node: whether no activation separates it from a decision node, a score or a map's activation.
 std::vector<bool> find_logit_nodes(const Graph& graph);
 

@@ -54,6 +54,11 @@ class Quantizer {
     for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
       TWINFER_RETURN_IF_ERROR(builder_.update_bounds());
       TWINFER_ASSIGN_OR_RETURN(result_.tensors[index], lower_node(index));
+      if (const NodeIndex input = graph_.nodes[index].inputs[0];
+          graph_.nodes[index].is_activation() && graph_.nodes[input].is_linear() && roots_[input] == index) {
+        result_.activation_inputs[index] = {result_.tensors[input], get_accumulator_scales(index),
+                                            get_rounding_offset(input)};
+      }
     }
     TWINFER_RETURN_IF_ERROR(builder_.update_bounds());
     measure_rings();

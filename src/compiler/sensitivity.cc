@@ -14,6 +14,7 @@ using Eigen::Index;
 // errors activate it. A larger slope in other ReLUs would distort the gradients: 0.02 adds half to a ResNet's.
 constexpr InactiveSlopes kInactiveSlopes{.with_active_elements = 0.001, .without_active_elements = 0.5};
 constexpr size_t kBatchSize = 32;
+constexpr size_t kMaxBoundaryScanCount = 32;
 constexpr Index kMaxHessianElementCount = Index{1} << 28;
 
 Index choose_block_size(const Graph& graph, Index max_block_size) {
@@ -36,9 +37,16 @@ void run_tasks(const Tasks& tasks) {
 class SensitivityMeter {
  public:
   SensitivityMeter(const Graph& graph, std::span<const model::OutputDescription> outputs, const Ranges& ranges,
-                   const CalibrationInputs& inputs, Index max_block_size)
-      : graph_(graph), outputs_(outputs), ranges_(ranges), inputs_(inputs), roots_(find_roots(graph)) {
-    result_.scores.resize(inputs.count);
+                   const CalibrationInputs& inputs, size_t validation_count, Index max_block_size)
+      : graph_(graph),
+        outputs_(outputs),
+        ranges_(ranges),
+        inputs_(inputs),
+        validation_count_(validation_count),
+        roots_(find_roots(graph)) {
+    result_.decision_gradients.resize(decisions_.empty() ? 0 : std::min(validation_count, kMaxBoundaryScanCount));
+    const size_t scan_count = inputs.count + result_.decision_gradients.size();
+    result_.scores.resize(scan_count);
     result_.squared_gradients.resize(graph.nodes.size());
     const std::vector<Matrix> tensors = evaluate_graph(graph, inputs.create_input(0));
     const Index block_size = choose_block_size(graph, max_block_size);
@@ -48,14 +56,14 @@ class SensitivityMeter {
         // A grouped tensor has one range, and as many channels as a group has elements.
         const bool is_grouped = index + 1 < graph.nodes.size() && graph.nodes[index + 1].is_reversed &&
                                 graph.nodes[index + 1].inputs[0] == index;
-        result_.squared_gradients[index].setZero(static_cast<Index>(inputs.count),
+        result_.squared_gradients[index].setZero(static_cast<Index>(scan_count),
                                                  is_grouped ? 1 : node.shape.channel_count);
       }
       if (node.kind == NodeKind::kThreshold) {
-        result_.thresholds.try_emplace(index, node.shape.channel_count, inputs.count);
+        result_.thresholds.try_emplace(index, node.shape.channel_count, scan_count);
       }
       if (node.function) {
-        result_.splines.try_emplace(index, graph, index, inputs.count);
+        result_.splines.try_emplace(index, graph, index, scan_count);
       }
       if (node.kind == NodeKind::kConvolution) {
         const NodeIndex input = node.inputs[0];
@@ -65,9 +73,11 @@ class SensitivityMeter {
     }
   }
 
-  Result<Sensitivity> measure_scans(size_t validation_count) && {
-    run_evaluations(graph_, 2, validation_count, [&](size_t scan) { measure_scan(scan, std::nullopt); });
-    for (size_t first_scan = validation_count; first_scan < inputs_.count; first_scan += kBatchSize) {
+  Result<Sensitivity> measure_scans() && {
+    run_evaluations(graph_, 2, validation_count_, [&](size_t scan) { measure_scan(scan, std::nullopt); });
+    run_evaluations(graph_, 2, result_.decision_gradients.size(),
+                    [&](size_t index) { measure_scan(inputs_.count + index, std::nullopt); });
+    for (size_t first_scan = validation_count_; first_scan < inputs_.count; first_scan += kBatchSize) {
       const size_t slot_count = std::min(kBatchSize, inputs_.count - first_scan);
       run_evaluations(graph_, 2, slot_count, [&](size_t slot) { measure_scan(first_scan + slot, slot); });
       Tasks tasks;
@@ -86,7 +96,7 @@ class SensitivityMeter {
     for (auto& [index, hessian] : result_.hessians) {
       hessian.append_factorization_tasks(tasks);
     }
-    const Eigen::RowVectorXd scan_weights = result_.get_importances() / static_cast<double>(inputs_.count);
+    const Eigen::RowVectorXd scan_weights = result_.get_importances() / static_cast<double>(result_.scores.size());
     for (auto& [index, threshold] : result_.thresholds) {
       threshold.finish_scans(graph_, index, scan_weights, result_.squared_gradients);
     }
@@ -101,10 +111,12 @@ class SensitivityMeter {
   void measure_scan(size_t scan, std::optional<size_t> slot) {
     std::mt19937 generator(scan);
     // A validation scan's predicted error is compared with its real one, so it stays as it is.
+    const bool is_repeated = scan >= inputs_.count;
+    const size_t input_index = is_repeated ? scan - inputs_.count : scan;
     const std::vector<Matrix> tensors =
-        slot && !decisions_.empty() && generator() % 2 == 0
-            ? evaluate_at_boundaries(graph_, decisions_, inputs_.create_input(scan), generator)
-            : evaluate_graph(graph_, inputs_.create_input(scan));
+        is_repeated || (slot && !decisions_.empty() && generator() % 2 == 0)
+            ? evaluate_at_boundaries(graph_, decisions_, inputs_.create_input(input_index), generator)
+            : evaluate_graph(graph_, inputs_.create_input(input_index));
     result_.scores[scan] = draw_score(graph_, outputs_, collect_logits(graph_, tensors), scan, generator);
     propagate_gradients(
         graph_, tensors, result_.scores[scan].direction, kInactiveSlopes,
@@ -115,6 +127,9 @@ class SensitivityMeter {
             for (const auto& row : gradient.rowwise()) {
               sums.row(static_cast<Index>(scan)) += row.cast<double>().cwiseAbs2();
             }
+          }
+          if (is_repeated && std::ranges::count(first_decisions_, index) > 0) {
+            result_.decision_gradients[input_index][index] = gradient;
           }
           if (graph_.nodes[index].kind == NodeKind::kThreshold) {
             result_.thresholds.at(index).add_input_gradient(scan, gradient);
@@ -147,8 +162,10 @@ class SensitivityMeter {
   std::span<const model::OutputDescription> outputs_;
   const Ranges& ranges_;
   const CalibrationInputs& inputs_;
+  size_t validation_count_;
   std::vector<NodeIndex> roots_;
   std::vector<DecisionNode> decisions_ = find_decision_nodes(graph_);
+  std::vector<NodeIndex> first_decisions_ = list_first_decisions(graph_, decisions_);
 
   Sensitivity result_;
 };
@@ -168,7 +185,7 @@ ChannelVector Sensitivity::compute_mean_squared_gradients(NodeIndex index) const
 Result<Sensitivity> measure_sensitivity(const Graph& graph, std::span<const model::OutputDescription> outputs,
                                         const Ranges& ranges, const CalibrationInputs& inputs, size_t validation_count,
                                         Index max_block_size) {
-  return SensitivityMeter(graph, outputs, ranges, inputs, max_block_size).measure_scans(validation_count);
+  return SensitivityMeter(graph, outputs, ranges, inputs, validation_count, max_block_size).measure_scans();
 }
 
 }  // namespace twinfer::compiler

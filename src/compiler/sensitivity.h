@@ -23,6 +23,9 @@ struct Sensitivity {
   std::map<NodeIndex, WeightHessian> hessians;     // Of the convolutions.
   std::map<NodeIndex, SplineSensitivity> splines;  // Of the functions.
   std::map<NodeIndex, ThresholdSensitivity> thresholds;
+  // The last scans repeat the first validation scans at the decision boundaries. For each, by node: the gradient by the
+  // input of each decision node that depends on no other one.
+  std::vector<std::map<NodeIndex, Matrix>> decision_gradients;
 
   // Of each scan's score.
   Eigen::RowVectorXd get_importances() const;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "compiler/augmentation.h"
+#include "compiler/boundary_errors.h"
 #include "compiler/draft.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/headroom.h"
@@ -304,9 +305,17 @@ class Tuner {
       options_.report_progress("Choosing bit widths", 0, validation_samples_.size());
       BitAllocation allocation;
       std::vector<ScanError> errors;
+      Eigen::ArrayXd boundary_errors;
       TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model,
-                               fit_guard_bits(ranges, sensitivity, limits, allocation, errors));
-      const double factor = estimate_error_factor(errors, sensitivity, allocation);
+                               fit_guard_bits(ranges, sensitivity, limits, allocation, errors, boundary_errors));
+      Eigen::ArrayXd score_errors(errors.size());
+      for (Eigen::Index scan = 0; scan < score_errors.size(); ++scan) {
+        score_errors[scan] = sensitivity.scores[scan].direction.dot(errors[scan].logit_errors);
+      }
+      const double factor =
+          std::max(estimate_error_factor(score_errors, 0, sensitivity, allocation),
+                   estimate_error_factor(boundary_errors, std::ssize(sensitivity.scores) - boundary_errors.size(),
+                                         sensitivity, allocation));
       const bool is_reachable = allocation.miss_rate <= kMaxMissRate;
       if (is_reachable && factor <= limits.error_factor) {
         return TunedModel{std::move(model), allocation.miss_rate, is_limited_by_rings(allocation)};
@@ -355,15 +364,19 @@ class Tuner {
   }
 
   // The prediction ignores correlated errors, as in a flat region, and the Hessians fit the scans that they were
-  // measured on. Only the scans with large deviations can miss the tolerance, so they decide.
-  static double estimate_error_factor(std::span<const ScanError> errors, const Sensitivity& sensitivity,
-                                      const BitAllocation& allocation) {
+  // measured on. Only the scans with large deviations can miss the tolerance, so they decide. `errors` are those of
+  // the scans from `first_scan` on, along their scores' directions.
+  static double estimate_error_factor(const Eigen::ArrayXd& errors, Eigen::Index first_scan,
+                                      const Sensitivity& sensitivity, const BitAllocation& allocation) {
+    if (errors.size() == 0) {
+      return 0;
+    }
     Eigen::ArrayXd actual(errors.size());
     Eigen::ArrayXd predicted(errors.size());
-    for (Eigen::Index scan = 0; scan < actual.size(); ++scan) {
-      const ScoreSample& score = sensitivity.scores[scan];
-      actual[scan] = score.boundary_slope * std::abs(score.direction.dot(errors[scan].logit_errors));
-      predicted[scan] = score.boundary_slope * allocation.deviations[scan];
+    for (Eigen::Index index = 0; index < actual.size(); ++index) {
+      const double slope = sensitivity.scores[first_scan + index].boundary_slope;
+      actual[index] = slope * std::abs(errors[index]);
+      predicted[index] = slope * allocation.deviations[first_scan + index];
     }
     const double typical = std::max(std::sqrt(predicted.square().mean()), std::numeric_limits<double>::min());
     return std::max(std::sqrt(actual.square().mean()) / typical,
@@ -372,15 +385,16 @@ class Tuner {
 
   // The scores may tolerate so few bits in a layer that its rounding errors fill a later layer's range. Wider ranges
   // would only scale those errors, so that layer gets further bits at the same scale. Sets the `errors` of the
-  // validation samples.
+  // validation samples, and their `boundary_errors`.
   Result<model::CompiledModel> fit_guard_bits(const Ranges& ranges, const Sensitivity& sensitivity,
                                               AllocationLimits& limits, BitAllocation& allocation,
-                                              std::vector<ScanError>& errors) const {
+                                              std::vector<ScanError>& errors, Eigen::ArrayXd& boundary_errors) const {
     std::vector<int> guard_bits(graph_.nodes.size());
     while (true) {
       TWINFER_ASSIGN_OR_RETURN(QuantizedGraph quantized,
                                fit_rings(graph_, ranges, sensitivity, guard_bits, limits, allocation));
       const std::vector<model::TensorIndex> tensors = quantized.tensors;
+      const std::map<NodeIndex, ActivationInput> activation_inputs = quantized.activation_inputs;
       TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, assemble_model(graph_, manifest_, std::move(quantized)));
       TWINFER_ASSIGN_OR_RETURN(errors, measure_scored_errors(model, validation_samples_));
       std::set<model::TensorIndex> nearly_clamped_tensors;
@@ -400,6 +414,8 @@ class Tuner {
         }
       }
       if (!has_changed) {
+        TWINFER_ASSIGN_OR_RETURN(boundary_errors, measure_boundary_errors(graph_, sensitivity, model, activation_inputs,
+                                                                          validation_samples_, errors));
         return model;
       }
     }
