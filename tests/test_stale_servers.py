@@ -1,8 +1,10 @@
 """Nodes that restart with an earlier state or smaller limits than the rest of their cluster."""
 
 import json
+import os
 import shutil
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -12,6 +14,8 @@ from harness.cluster import get_server_names
 from local_organisations import add_vendor
 from onnx import TensorProto, helper, numpy_helper
 from small_models import LOGIT_COUNT, compile_graph, compile_linear_model, write_scans
+
+NAME_CACHE_TIMEOUT_S = 2
 
 
 @pytest.fixture(scope="module")
@@ -137,6 +141,29 @@ def test_a_gateway_shows_restored_servers_that_they_lack_a_restriction(start_clu
         assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
         denial = infer_scan(cluster, scan, "hospital1")
         assert "does not allow hospital" in denial.stdout + denial.stderr
+
+
+def test_a_scan_of_an_outage_gets_the_version_that_the_gateway_has_missed(start_cluster, models, scan, run_twinfer):
+    with start_cluster(dealers=2, gateways=1, round_trip_ms=0) as cluster:
+        gateway = Gateway(cluster)
+        former_version = publish_version(cluster, models[0])
+        assert gateway.send_request("/v1/models/chest/infer", scan.read_bytes()).json["model_version"] == former_version
+        gateway_pid = cluster.read_processes()["gateway0"]["pid"]
+        os.kill(gateway_pid, signal.SIGSTOP)
+        try:
+            cluster.stop_nodes(get_server_names(0), signal.SIGKILL)  # No later answer waits in the gateway's sockets.
+            cluster.restart_nodes(get_server_names(0))
+            version = publish_version(cluster, models[1])
+            cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+        finally:
+            os.kill(gateway_pid, signal.SIGCONT)
+        time.sleep(NAME_CACHE_TIMEOUT_S)
+        confirmation = gateway.submit_scan(scan).json
+        assert (confirmation["status"], confirmation["model_version"]) == ("pending", None)
+        cluster.restart_nodes(get_server_names(0))
+        result = gateway.wait_for_result(confirmation["request_id"])
+        expected_logits = json.loads(run_twinfer("reference", models[1], scan).stdout)["logits_fixed_point"]
+        assert (result["model_version"], result["logits_fixed_point"]) == (version, expected_logits)
 
 
 def test_a_restarted_gateway_keeps_the_new_owner(start_cluster, models, scan):

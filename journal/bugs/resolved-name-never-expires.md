@@ -15,13 +15,12 @@ or the next answer, then starts a resolution with all servers. If none answers w
 | The time of the answer's arrival | An answer that waited in the socket during a pause would validate the entry |
 | One answered poll ends the expiry | That server may have missed the change in the same outage |
 | Starting the resolution at the expiry | Its 6 s would pass without a request, and the first scan of an idle gateway would not wait at all |
-| Binding the scans of an outage after it | The confirmation of a scan names its version, the brief binds it at admission, and the stored input is quantized for that version. Not built |
 | A timeout for each name | Built first. An image for five models, which are resolved in turn, would wait 30 s |
 | Refusing scans during an outage | The spool exists to accept them |
 
-**Still open.** Scans that a gateway accepts after those 6 s get the version that it knew last.
+Scans that a gateway accepts after those 6 s are [bound later](outage-binds-replaced-version.md).
 
 **Cost.** The requests of the first 6 s of demand in an outage wait for the end of that time.
 
 **Test.** `ARequestDuringACutWaitsForTheServers`, `AnAnswerFromBeforeAPauseValidatesNothing` and `ARestrictionDuringACutAppliesToTheNextRequest` in
-`src/client/model_resolver_test.cc`. `AScanLateInACutGetsTheVersionOfAConfirmedActivation` is an expected failure.
+`src/client/model_resolver_test.cc`.

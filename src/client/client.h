@@ -113,6 +113,14 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // Finds `version_id`, or else the active version of `name`. Call it for each request: the answer comes from a cache
   // that follows activations.
   void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, VersionCallback on_done) {
+    resolver_.resolve_model(name, version_id,
+                            [on_done = std::move(on_done)](VersionResult version, bool /*is_expired*/) mutable {
+                              on_done(std::move(version));
+                            });
+  }
+  // The same, for a caller that can bind a request later if the result has expired.
+  void resolve_expiring_model(const std::string& name, std::optional<ModelVersionId> version_id,
+                              ExpiringVersionCallback on_done) {
     resolver_.resolve_model(name, version_id, std::move(on_done));
   }
 

@@ -27,7 +27,7 @@ bool reports_unavailability(const wire::ModelAnswer& answer) {
 }  // namespace
 
 void ModelResolver::resolve_model(const std::string& name, std::optional<ModelVersionId> version_id,
-                                  VersionCallback on_done) {
+                                  ExpiringVersionCallback on_done) {
   Status status = model::validate_model_name(name);
   if (const auto pin = pinned_versions_.find(name); pin != pinned_versions_.end()) {
     if (version_id && version_id != pin->second) {
@@ -44,7 +44,7 @@ void ModelResolver::resolve_model(const std::string& name, std::optional<ModelVe
   Entry& entry = use_entry(query);
   const bool is_expired = !entry.has_timed_out && loop_.get_time() - entry.validation_time >= kCacheTimeout;
   if (!entry.resolution && entry.is_resolved && !is_expired && is_current(query, entry)) {
-    post_result(std::move(on_done), entry.version);
+    post_result(std::move(on_done), entry.version, entry.has_timed_out && !version_id);
     return;
   }
   if (!entry.resolution) {
@@ -479,8 +479,8 @@ bool ModelResolver::advance_entry(const Query& query, Entry& entry) {
     entry.resolution.reset();
     entry.is_resolved = result->is_ok();
     entry.next_poll_time = loop_.get_time() + kPollInterval;
-    for (VersionCallback& callback : std::exchange(entry.callbacks, {})) {
-      post_result(std::move(callback), *result);
+    for (ExpiringVersionCallback& callback : std::exchange(entry.callbacks, {})) {
+      post_result(std::move(callback), *result, entry.has_timed_out && !query.second);
     }
     return result->is_ok();
   }
@@ -527,8 +527,9 @@ void ModelResolver::send_query(const Query& query, const Server& server, const m
   server.first->send_request(server.second, request);
 }
 
-void ModelResolver::post_result(VersionCallback callback, const VersionResult& result) {
-  loop_.post(lifetime_.bind_callback([callback = std::move(callback), result]() mutable { callback(result); }));
+void ModelResolver::post_result(ExpiringVersionCallback callback, const VersionResult& result, bool is_expired) {
+  loop_.post(lifetime_.bind_callback(
+      [callback = std::move(callback), result, is_expired]() mutable { callback(result, is_expired); }));
 }
 
 }  // namespace twinfer::client

@@ -10,7 +10,7 @@
 // unreachable servers could have confirmed it.
 //
 // A result expires once no poll was answered for kCacheTimeout, as after a pause or a cut, and is then resolved again.
-// If the servers are unavailable until kResolveTimeout, it stays in use without a wait until one of them answers.
+// If the servers are unavailable until kResolveTimeout, it is returned as expired, without a wait, until one answers.
 //
 // A name is unavailable while servers of both parties have a later activation of another version that this client
 // cannot verify, as after the replacement of the vendor's CA. One server alone could have forged it.
@@ -36,6 +36,8 @@ namespace twinfer::client {
 
 using VersionResult = Result<std::shared_ptr<const model::ModelVersion>>;
 using VersionCallback = Callback<void(VersionResult)>;
+// `is_expired`: no server has answered in time, so the name's active version may be another one.
+using ExpiringVersionCallback = Callback<void(VersionResult, bool is_expired)>;
 
 class ModelResolver {
  public:
@@ -63,7 +65,7 @@ class ModelResolver {
         pinned_versions_(std::move(pinned_versions)) {}
 
   // Calls `on_done` once, within kResolveTimeout. kUnavailable means that no server can answer yet.
-  void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, VersionCallback on_done);
+  void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, ExpiringVersionCallback on_done);
 
   // Sends the queries that are due, and applies the timeouts. Called periodically.
   void advance_queries();
@@ -135,7 +137,7 @@ class ModelResolver {
     // When the last answered query was sent. Its answer may have waited in a socket during a pause.
     TimePoint validation_time;
     std::optional<Resolution> resolution;
-    std::vector<VersionCallback> callbacks;  // Empty without `resolution`.
+    std::vector<ExpiringVersionCallback> callbacks;  // Empty without `resolution`.
     TimePoint last_use_time;
     TimePoint next_poll_time;
   };
@@ -180,7 +182,7 @@ class ModelResolver {
   void start_round_if_due(const Query& query, Resolution& resolution);
   void send_query(const Query& query, const Server& server, const model::ModelVersion* cached_version,
                   bool is_poll) const;
-  void post_result(VersionCallback callback, const VersionResult& result);
+  void post_result(ExpiringVersionCallback callback, const VersionResult& result, bool is_expired = false);
 
   EventLoop& loop_;
   const TimePoint start_time_;

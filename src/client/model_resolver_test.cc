@@ -126,8 +126,8 @@ TEST_F(ModelResolverTest, ARequestDuringACutWaitsForTheServers) {
   expect_active_version(resolve_model());
 }
 
-// A gateway must accept scans during an outage, and binds each to a version when it does.
-TEST_F(ModelResolverTest, DISABLED_AScanLateInACutGetsTheVersionOfAConfirmedActivation) {
+// A gateway then binds the scan later. See DispatcherTest.AScanLateInACutGetsTheVersionOfAConfirmedActivation.
+TEST_F(ModelResolverTest, ANamesVersionIsMarkedAsExpiredUntilTheServersAnswerAgain) {
   start_fleet(1);
   pairs_[0].activation_sequence = 1;
   start_client();
@@ -135,7 +135,17 @@ TEST_F(ModelResolverTest, DISABLED_AScanLateInACutGetsTheVersionOfAConfirmedActi
   set_isolated({0}, true);
   pairs_[0].activation_sequence = 2;
   loop_.run_for(ModelResolver::kCacheTimeout);
-  expect_active_version(resolve_model());
+  std::vector<std::pair<ModelVersionId, bool>> results;
+  for (const bool is_isolated : {true, true, false}) {
+    set_isolated({0}, is_isolated);
+    loop_.run_for(10s);
+    client_->resolve_expiring_model("tiny", std::nullopt, [&](const VersionResult& version, bool is_expired) {
+      results.emplace_back((*version)->id, is_expired);
+    });
+    loop_.run_for(7s);
+  }
+  const std::pair expired_result(models_[0].version->id, true);
+  EXPECT_EQ(results, std::vector({expired_result, expired_result, std::pair(models_[1].version->id, false)}));
 }
 
 TEST_F(ModelResolverTest, AnAnswerFromBeforeAPauseValidatesNothing) {

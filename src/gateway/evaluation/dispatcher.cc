@@ -199,12 +199,34 @@ void Dispatcher::handle_assignment(WorkAssignment& assignment) {
     slots_.occupy_slot(request.queue);
   }
   for (const LeasedRequest& request : assignment.requests) {
-    submit_request(request);
+    request.record.is_unbound ? resolve_version(request) : submit_request(request);
   }
   on_assignment_(assignment);
   if (is_exchange_due_ || assignment.has_more) {
     request_exchange();
   }
+}
+
+// No change of the model fails the request: it keeps its version if the name has none, or if its time is running out.
+void Dispatcher::resolve_version(const LeasedRequest& request) {
+  if (request.record.has_lost_success) {
+    end_lease(request.queue, {request.lease, Error{ErrorCode::kDataLoss, "a restore has lost the request's version"}});
+    return;
+  }
+  auto on_resolved = [this, lease = request.lease, queue = request.queue, stored_version = request.record.version,
+                      can_wait = request.remaining_time > kMaxSubmissionDeadline](const client::VersionResult& version,
+                                                                                  bool is_expired) {
+    if (is_expired || (can_wait && !version.is_ok() && version.get_error().code == ErrorCode::kUnavailable)) {
+      wire::EvaluationHistory history;
+      history.set_last_error_message(is_expired ? "no server has named the active version"
+                                                : version.get_error().message.substr(0, kMaxStoredErrorBytes));
+      schedule_retry(lease, queue, std::move(history));
+    } else {
+      end_lease(queue, {.lease = lease, .active_version = version.is_ok() ? *version : stored_version});
+    }
+  };
+  client_.resolve_expiring_model(request.record.version->manifest.name, std::nullopt,
+                                 lifetime_.bind_callback(std::move(on_resolved)));
 }
 
 void Dispatcher::submit_request(const LeasedRequest& request) {
@@ -254,6 +276,10 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, clie
     end_lease(queue, {lease, error, std::move(history)});
     return;
   }
+  schedule_retry(lease, queue, std::move(history));
+}
+
+void Dispatcher::schedule_retry(const Lease& lease, const QueueKey& queue, wire::EvaluationHistory history) {
   loop_.post_after(from_seconds(to_seconds(kMeanRetryDelay) * (0.5 + random_.generate_fraction())),
                    lifetime_.bind_callback([this, lease, queue, history = std::move(history)] {
                      skip_request_briefly(lease->id);

@@ -1,7 +1,7 @@
 // Leases pending requests from the spool, takes them to the pairs, and stores each outcome.
 //
 // A request that gets no result returns to the spool, from which any gateway evaluates it again, always under its bound
-// version and with fresh shares. Only an outcome that the spool has stored is ever reported.
+// version and with fresh shares. An unbound request first returns with its name's active version. Only an outcome that the spool has stored is ever reported.
 #pragma once
 
 #include "client/client.h"
@@ -59,6 +59,8 @@ class Dispatcher {
   void end_lease(const QueueKey& queue, EndedLease ended);
   void request_exchange();
   void handle_assignment(WorkAssignment& assignment);
+  void resolve_version(const LeasedRequest& request);
+  void schedule_retry(const Lease& lease, const QueueKey& queue, wire::EvaluationHistory history);
   void submit_request(const LeasedRequest& request);
   void handle_response(const Lease& lease, const QueueKey& queue, client::Response response,
                        wire::EvaluationHistory history);

@@ -5,6 +5,7 @@
 #include "base/testing/error_matcher.h"
 #include "base/testing/simulated_event_loop.h"
 #include "gateway/spool/request_search.h"
+#include "gateway/spool/version_binding.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -75,6 +76,17 @@ class DispatcherTest : public testing::SpoolFixture {
     refusal.set_retry_delay_ms(retry_delay_ms);
   }
 
+  // As the gateway accepts a scan with an expired result of the name's resolution.
+  RequestId submit_unbound_request() {
+    NewRequest request = create_request({});
+    request.record.is_unbound = true;
+    const RequestRecord record = spool_->get_admission().add_request(request)->record;
+    EXPECT_TRUE(record.is_unbound);
+    dispatcher_->notify_acceptance(record.priority);
+    return record.id;
+  }
+  void set_isolated(bool is_isolated) { internet_.set_isolated("gateway", is_isolated); }
+
   size_t count_outcomes(RequestState state) const {
     return std::ranges::count(outcomes_, state, &RequestRecord::state);
   }
@@ -103,6 +115,54 @@ TEST_F(DispatcherTest, LiveScanDoesNotWaitForBackfill) {
   EXPECT_EQ(
       std::ranges::count(pair_.attempts, true, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
       100);
+}
+
+TEST_F(DispatcherTest, AScanLateInACutGetsTheVersionOfAConfirmedActivation) {
+  for (const bool restarts : {false, true}) {
+    pair_.activation_sequence = 1;
+    restart_gateway();
+    client_->resolve_model("tiny", std::nullopt, [](const client::VersionResult& /*version*/) {});
+    loop_.run_for(1s);
+    set_isolated(true);
+    const RequestId bound_id = add_request().id;
+    pair_.activation_sequence = 2;
+    loop_.run_for(3s);
+    client_->resolve_model("tiny", std::nullopt, [](const client::VersionResult& /*version*/) {});
+    loop_.run_for(7s);
+    const RequestId unbound_id = submit_unbound_request();
+    if (restarts) {
+      restart_gateway();
+    }
+    loop_.run_for(20s);
+    set_isolated(false);
+    loop_.run_for(20s);
+    EXPECT_EQ(spool_->read_request(bound_id)->version->id, models_[0].version->id);
+    EXPECT_EQ(spool_->read_request(unbound_id)->version->id, models_[1].version->id);
+  }
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 4);
+  EXPECT_EQ(dispatcher_->get_pending_count(Priority::kLive), 0);
+}
+
+TEST_F(DispatcherTest, AnUnboundRequestKeepsItsVersionIfTheActiveOneTakesAnotherInput) {
+  model::CompiledModel compiled = model::testing::build_tiny_model(2);
+  compiled.manifest.preprocessing.is_transposed = true;
+  models_[1] = client::testing::create_fake_model(2, compiled);
+  pair_.activation_sequence = 2;
+  submit_unbound_request();
+  loop_.run_for(10s);
+  ASSERT_EQ(count_outcomes(RequestState::kSucceeded), 1);
+  EXPECT_EQ(outcomes_[0].version->id, models_[0].version->id);
+}
+
+TEST_F(DispatcherTest, VersionsWithOtherLabelsOrThresholdsHaveAnotherInterface) {
+  const model::Manifest& manifest = models_[0].version->manifest;
+  std::array<model::Manifest, 3> changed = {manifest, manifest, manifest};
+  std::ranges::reverse(changed[0].labels);
+  changed[1].thresholds.assign(manifest.labels.size(), 0.5);
+  changed[2].input.white_value *= 2;
+  for (const model::Manifest& other : changed) {
+    EXPECT_FALSE(has_same_interface(manifest, other));
+  }
 }
 
 TEST_F(DispatcherTest, RequestsOutlastAnOutage) {

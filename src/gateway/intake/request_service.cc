@@ -206,7 +206,7 @@ std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submissio
       request.inspect_image = [&](const model::Manifest& manifest) { return decoder.inspect_image(manifest); };
       const client::VersionResult version = !refusal.is_ok() ? refusal.get_error()
                                             : is_draining_   ? make_draining_error()
-                                                             : resolve_model(name, submission.version_id);
+                                                             : resolve_model(name, submission.version_id, &request.record.is_unbound);
       if (version.is_ok()) {
         request.record.version = *version;
         decoder.expect_version((*version)->manifest);
@@ -293,7 +293,8 @@ NewRequest RequestService::create_request(const Submission& submission, const st
                                    .version = submission.resolved_version,
                                    .priority = submission.priority,
                                    .interface = submission.interface,
-                                   .timeout = submission.timeout.value_or(default_timeout)},
+                                   .timeout = submission.timeout.value_or(default_timeout),
+ .is_unbound = submission.is_resolved_version_expired},
                         .sender = submission.sender,
                         .resend_key = compute_resend_key(submission.interface, model_name, submission.identity,
                                                          submission.version_id, contents),
@@ -312,7 +313,7 @@ Status RequestService::prepare_request(const Submission& submission, const Input
                                        NewRequest& request) {
   const TimePoint start_time = loop_.get_time();
   if (request.record.version == nullptr) {
-    TWINFER_ASSIGN_OR_RETURN(request.record.version, resolve_model(request.model_name, submission.version_id));
+    TWINFER_ASSIGN_OR_RETURN(request.record.version, resolve_model(request.model_name, submission.version_id, &request.record.is_unbound));
   }
   TWINFER_ASSIGN_OR_RETURN(request.site_thresholds,
                            resolve_site_thresholds(options_.findings, request.record.version->manifest));
@@ -403,12 +404,13 @@ Result<std::string> RequestService::render_overlay(const RequestRecord& record, 
   return render_result_on_file(record, decoders_, file_contents);
 }
 
-client::VersionResult RequestService::resolve_model(const std::string& name, std::optional<ModelVersionId> version_id) {
-  const auto promise = std::make_shared<std::promise<client::VersionResult>>();
-  std::future<client::VersionResult> result = promise->get_future();
+client::VersionResult RequestService::resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, bool* is_expired) {
+  const auto promise = std::make_shared<std::promise<std::pair<client::VersionResult, bool>>>();
+  auto result = promise->get_future();
   loop_.post(lifetime_.bind_callback([this, name, version_id, promise] {
-    client_.resolve_model(name, version_id,
-                          [promise](client::VersionResult version) { promise->set_value(std::move(version)); });
+    client_.resolve_expiring_model(name, version_id, [promise](client::VersionResult version, bool has_expired) {
+      promise->set_value({std::move(version), has_expired});
+    });
   }));
   // The client answers within its own timeout for as long as the loop runs.
   while (result.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
@@ -416,7 +418,11 @@ client::VersionResult RequestService::resolve_model(const std::string& name, std
       return make_draining_error();
     }
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto version, result.get());
+  const std::pair<client::VersionResult, bool> resolution = result.get();
+  TWINFER_ASSIGN_OR_RETURN(const auto version, resolution.first);
+  if (is_expired != nullptr) {
+    *is_expired = resolution.second;
+  }
   // prepare_request() reports an error of the tables, so that the model's metadata stays readable.
   const Result<SiteThresholds> thresholds = resolve_site_thresholds(options_.findings, version->manifest);
   return apply_site_thresholds(version, thresholds.is_ok() ? *thresholds : SiteThresholds());

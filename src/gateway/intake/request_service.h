@@ -31,6 +31,7 @@ struct Submission {
   std::optional<ModelVersionId> version_id;  // Absent: the version that is active at acceptance.
   // The result of resolve_model() for these two, if the caller has already checked its input against it.
   std::shared_ptr<const model::ModelVersion> resolved_version;
+  bool is_resolved_version_expired = false;
   Priority priority = Priority::kLive;
   Interface interface = Interface::kUpload;
   // Such as an AE title or a client's address. Senders share the spool and the pairs. Only a keyed digest is stored.
@@ -83,9 +84,9 @@ class RequestService {
   // See render_result_on_file().
   Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
                                      const Claimant& claimant);
-  // With the site's thresholds.
+  // With the site's thresholds. Sets `is_expired` if no server has confirmed that the version is still active.
   Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
-                                                                   std::optional<ModelVersionId> version_id);
+                                                                   std::optional<ModelVersionId> version_id, bool* is_expired = nullptr);
 
   // kNotFound if `id` is unknown or expired, and kDataLoss if its record is damaged.
   Result<RequestRecord> read_request(RequestId id) { return spool_->read_request(id); }

@@ -56,6 +56,7 @@ RequestContents create_contents(const NewRequest& request) {
                               .preview = request.preview};
   wire::SpooledRequest& stored = contents.stored;
   stored.set_version_id(record.version->id.to_bytes());
+  stored.set_is_unbound(record.is_unbound);
   stored.set_priority(uint32_t(record.priority));
   stored.set_interface(uint32_t(record.interface));
   stored.set_timeout_us(int64_t(to_microseconds(record.timeout)));

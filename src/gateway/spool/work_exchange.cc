@@ -7,6 +7,7 @@
 #include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/statistics_store.h"
 #include "gateway/spool/usage_counts.h"
+#include "gateway/spool/version_binding.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -32,7 +33,7 @@ void end_leases(Transaction& transaction, const WorkReport& report, WorkAssignme
   }
   for (RequestRow& row : lock_rows(transaction, ids)) {
     for (auto [position, end] = leases.equal_range(row.id); position != end; ++position) {
-      const auto& [lease, outcome, history, usage] = *position->second;
+      const auto& [lease, outcome, history, usage, active_version] = *position->second;
       if (!row.pending || !transaction.is_lease_valid(lease, row.pending->lease_token, row.pending->due_us)) {
         continue;
       }
@@ -43,6 +44,9 @@ void end_leases(Transaction& transaction, const WorkReport& report, WorkAssignme
       if (outcome) {
         store_outcome(transaction, row, *outcome, assignment);
       } else {
+        if (active_version != nullptr && row.stored) {
+          bind_version(transaction, row, active_version);
+        }
         row.pending->lease_token = row.pending->due_us = 0;
         save_row(transaction, row);
       }

@@ -12,6 +12,7 @@ struct EndedLease {
   std::optional<Result<Logits>> outcome;  // Absent: the request returns to its queue.
   wire::EvaluationHistory history;
   std::optional<wire::StoredUsageCounter> usage;  // Of a result.
+  std::shared_ptr<const model::ModelVersion> active_version;  // Binds an unbound request.
 };
 
 struct WorkReport {

@@ -61,6 +61,10 @@ FINAL_STATUSES = {
 }
 
 
+def is_unbound(body: Json) -> bool:
+    return body.get("status") == "pending" and body["model_version"] is None
+
+
 def is_tensor_timeout(scan: Scan, exchange: Json) -> bool:
     """The Open Inference Protocol has no polling, so a request that waits for `TENSOR_TIMEOUT_S` fails explicitly."""
     is_late = exchange["end_time_s"] >= scan.arrival_time_s + TENSOR_TIMEOUT_S
@@ -247,7 +251,9 @@ class PromiseChecker:
 
     def check_one_version(self) -> Iterator[str]:
         for scan in self.record.scans:
-            if len(versions := {response["body"]["model_version"] for response in scan.list_responses()}) > 1:
+            # A pending request that was accepted in an outage names no version until it is bound.
+            bodies = itertools.dropwhile(is_unbound, (response["body"] for response in scan.list_responses()))
+            if len(versions := {str(body["model_version"]) for body in bodies}) > 1:
                 yield f"scan {scan.index} has the versions {sorted(versions)}"
 
     def check_request_options(self) -> Iterator[str]:
@@ -263,7 +269,7 @@ class PromiseChecker:
         history = [
             result["body"]
             | {"scan_index": scan.index, "submission_unix_time_s": scan.arrival_time_s}
-            | {"completion_unix_time_s": acknowledgement["end_time_s"]}
+            | {"completion_unix_time_s": (result if is_unbound(acknowledgement["body"]) else acknowledgement)["end_time_s"]}
             for scan in self.record.scans
             if get_interface(scan.index) not in PINNED_INTERFACES
             for result, acknowledgement in zip(scan.list_results()[:1], scan.list_acknowledgements(), strict=False)

@@ -192,7 +192,7 @@ function createRequestRow(request) {
     createElement("td", "", link),
     createElement("td", "", INTERFACE_NAMES[request.interface]),
     createElement("td", "", request.priority),
-    createElement("td", "", `${request.model} `, createElement("span", "muted", request.model_version.slice(0, 8))),
+    createElement("td", "", `${request.model} `, createElement("span", "muted", request.model_version?.slice(0, 8) ?? "")),
     createElement("td", "", createElement("span", `badge ${request.status}`, request.status),
       createElement("span", "muted", request.superseded_by ? " superseded" : "")),
     createElement("td", "number", formatSeconds(request.latency_s)),
