@@ -28,6 +28,17 @@ TEST_F(ModelLifecycleTest, UploadKeepsToTheServersTransferRate) {
   EXPECT_NEAR(to_seconds(loop_.get_time() - start_time), 0.45, 0.06);
 }
 
+TEST_F(ModelLifecycleTest, TheCopyOfAnActiveVersionIsFasterThanAnUploadAndWaitsForNone) {
+  ASSERT_TRUE(publish_version(first_).is_ok() && change_version(RecordKind::kActivation, first_).is_ok());
+  transfer_bytes_per_s_ = static_cast<double>(model::serialize_share(first_[0]).size()) / 0.4;
+  processes_[0].reset();
+  publisher_->publish_version(second_, [](const Result<ServerReport>& /*report*/) {});
+  loop_.run_for(20ms);
+  replace_disk(0);
+  // The source and the receiver each pace the only chunk for 0.1 s.
+  EXPECT_TRUE(loop_.run_until([this] { return is_serving(0, first_); }, 250ms));
+}
+
 TEST_F(ModelLifecycleTest, ConfirmedChangesSurvivePowerLossAndEachPartyHoldsOnlyItsShare) {
   ASSERT_TRUE(publish_version(first_).is_ok());
   EXPECT_FALSE(is_serving(0, first_));

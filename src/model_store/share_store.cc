@@ -11,6 +11,8 @@ namespace {
 
 // Well below the timeout of a server that copies a share.
 constexpr Duration kMaxChunkDelay = std::chrono::milliseconds(500);
+// Of an activated version's transfer rate to that of the others.
+constexpr double kActivatedTransferRateRatio = 4;
 // Between the reads of a share file after an I/O failure. The delay doubles, since a failing read may stall the queue.
 constexpr Duration kMinRereadDelay = std::chrono::seconds(1);
 constexpr Duration kMaxRereadDelay = std::chrono::seconds(60);
@@ -82,12 +84,16 @@ void ShareStore::finish_planning(ModelVersionId version_id, Result<std::shared_p
 }
 
 template <typename T>
-Callback<void(Result<T>)> ShareStore::pace_completion(size_t byte_count, Callback<void(Result<T>)> on_done) {
-  return [this, byte_count, on_done = std::move(on_done)](Result<T> result) mutable {
+Callback<void(Result<T>)> ShareStore::pace_completion(ModelVersionId version_id, size_t byte_count, Callback<void(Result<T>)> on_done) {
+  const bool is_activated = std::ranges::any_of(catalog_.get_records().get_records(), [&](const auto& entry) {
+    return entry.second.kind == model::RecordKind::kActivation && entry.second.version_id == version_id;
+  });
+  return [this, is_activated, byte_count, on_done = std::move(on_done)](Result<T> result) mutable {
     const TimePoint now = loop_.get_time();
-    const Duration duration = from_seconds(static_cast<double>(byte_count) / limits_.get_transfer_bytes_per_s());
-    transfer_end_time_ = std::min(std::max(transfer_end_time_, now) + duration, now + kMaxChunkDelay);
-    loop_.post_after(transfer_end_time_ - now,
+    const double bytes_per_s = limits_.get_transfer_bytes_per_s() * (is_activated ? kActivatedTransferRateRatio : 1);
+    TimePoint& end_time = is_activated ? activated_transfer_end_time_ : transfer_end_time_;
+    end_time = std::min(std::max(end_time, now) + from_seconds(static_cast<double>(byte_count) / bytes_per_s), now + kMaxChunkDelay);
+    loop_.post_after(end_time - now,
                      lifetime_.bind_callback([on_done = std::move(on_done), result = std::move(result)]() mutable {
                        on_done(std::move(result));
                      }));
@@ -343,7 +349,7 @@ void ShareStore::write_chunk(ModelVersionId version_id, size_t offset, Buffer ch
                             size);
         }
         upload_activity_times_[version_id] = loop_.get_time();
-        ProgressCallback on_written = pace_completion(chunk.size(), std::move(on_done));
+        ProgressCallback on_written = pace_completion(version_id, chunk.size(), std::move(on_done));
         queue_.run_on_disk(
             [version_id, offset, chunk = std::move(chunk)](ModelDisk& disk) -> Result<wire::UploadProgress> {
               const Status status = disk.write_at(get_partial_name(version_id), offset, chunk);
@@ -435,7 +441,7 @@ void ShareStore::read_chunk(ModelVersionId version_id, size_t offset, Callback<v
           return chunk;
         },
         [this, version_id, is_last = offset + byte_count == entry->second,
-         on_done = pace_completion(byte_count, std::move(on_done))](Result<Buffer> chunk) mutable {
+         on_done = pace_completion(version_id, byte_count, std::move(on_done))](Result<Buffer> chunk) mutable {
           // The reader discards a corrupt copy, and does not report it.
           if (is_last || !chunk.is_ok()) {
             verify_stored_share(version_id);
