@@ -65,7 +65,8 @@ class ModelResolver {
         pinned_versions_(std::move(pinned_versions)) {}
 
   // Calls `on_done` once, within kResolveTimeout. kUnavailable means that no server can answer yet.
-  void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, ExpiringVersionCallback on_done);
+  void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id,
+                     ExpiringVersionCallback on_done);
 
   // Sends the queries that are due, and applies the timeouts. Called periodically.
   void advance_queries();

@@ -84,7 +84,8 @@ void ShareStore::finish_planning(ModelVersionId version_id, Result<std::shared_p
 }
 
 template <typename T>
-Callback<void(Result<T>)> ShareStore::pace_completion(ModelVersionId version_id, size_t byte_count, Callback<void(Result<T>)> on_done) {
+Callback<void(Result<T>)> ShareStore::pace_completion(ModelVersionId version_id, size_t byte_count,
+                                                      Callback<void(Result<T>)> on_done) {
   const bool is_activated = std::ranges::any_of(catalog_.get_records().get_records(), [&](const auto& entry) {
     return entry.second.kind == model::RecordKind::kActivation && entry.second.version_id == version_id;
   });
@@ -92,7 +93,8 @@ Callback<void(Result<T>)> ShareStore::pace_completion(ModelVersionId version_id,
     const TimePoint now = loop_.get_time();
     const double bytes_per_s = limits_.get_transfer_bytes_per_s() * (is_activated ? kActivatedTransferRateRatio : 1);
     TimePoint& end_time = is_activated ? activated_transfer_end_time_ : transfer_end_time_;
-    end_time = std::min(std::max(end_time, now) + from_seconds(static_cast<double>(byte_count) / bytes_per_s), now + kMaxChunkDelay);
+    end_time = std::min(std::max(end_time, now) + from_seconds(static_cast<double>(byte_count) / bytes_per_s),
+                        now + kMaxChunkDelay);
     loop_.post_after(end_time - now,
                      lifetime_.bind_callback([on_done = std::move(on_done), result = std::move(result)]() mutable {
                        on_done(std::move(result));

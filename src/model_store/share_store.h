@@ -63,10 +63,11 @@ class ShareStore {
   std::set<ModelVersionId> take_deleted_version_ids() { return std::exchange(deleted_version_ids_, {}); }
 
  private:
-  // Delays `on_done` until `byte_count` more bytes of the version are within the transfer rate. An activated version has
-  // a rate of its own, since a server that lacks it keeps its pair out of service.
+  // Delays `on_done` until `byte_count` more bytes of the version are within the transfer rate. An activated version
+  // has a rate of its own, since a server that lacks it keeps its pair out of service.
   template <typename T>
-  Callback<void(Result<T>)> pace_completion(ModelVersionId version_id, size_t byte_count, Callback<void(Result<T>)> on_done);
+  Callback<void(Result<T>)> pace_completion(ModelVersionId version_id, size_t byte_count,
+                                            Callback<void(Result<T>)> on_done);
   // Verifies one stored share per second, in the order of the ids above `previous_id`.
   void schedule_scrub(std::optional<ModelVersionId> previous_id = std::nullopt);
   void finish_planning(ModelVersionId version_id, Result<std::shared_ptr<const StoredModel>> model);

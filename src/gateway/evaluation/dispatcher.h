@@ -1,7 +1,8 @@
 // Leases pending requests from the spool, takes them to the pairs, and stores each outcome.
 //
 // A request that gets no result returns to the spool, from which any gateway evaluates it again, always under its bound
-// version and with fresh shares. An unbound request first returns with its name's active version. Only an outcome that the spool has stored is ever reported.
+// version and with fresh shares. An unbound request first returns with its name's active version. Only an outcome that
+// the spool has stored is ever reported.
 #pragma once
 
 #include "client/client.h"

@@ -85,6 +85,12 @@ class DispatcherTest : public testing::SpoolFixture {
     dispatcher_->notify_acceptance(record.priority);
     return record.id;
   }
+  void activate_transposed_version() {
+    model::CompiledModel compiled = model::testing::build_tiny_model(2);
+    compiled.manifest.preprocessing.is_transposed = true;
+    models_[1] = client::testing::create_fake_model(2, compiled);
+    pair_.activation_sequence = 2;
+  }
   void set_isolated(bool is_isolated) { internet_.set_isolated("gateway", is_isolated); }
 
   size_t count_outcomes(RequestState state) const {
@@ -144,10 +150,24 @@ TEST_F(DispatcherTest, AScanLateInACutGetsTheVersionOfAConfirmedActivation) {
 }
 
 TEST_F(DispatcherTest, AnUnboundRequestKeepsItsVersionIfTheActiveOneTakesAnotherInput) {
-  model::CompiledModel compiled = model::testing::build_tiny_model(2);
-  compiled.manifest.preprocessing.is_transposed = true;
-  models_[1] = client::testing::create_fake_model(2, compiled);
+  activate_transposed_version();
+  submit_unbound_request();
+  loop_.run_for(10s);
+  ASSERT_EQ(count_outcomes(RequestState::kSucceeded), 1);
+  EXPECT_EQ(outcomes_[0].version->id, models_[0].version->id);
+}
+
+// The spool stores no file that the gateway could decode again.
+TEST_F(DispatcherTest, DISABLED_AScanLateInACutGetsAnActiveVersionWithAnotherInput) {
+  activate_transposed_version();
+  const RequestId id = submit_unbound_request();
+  loop_.run_for(10s);
+  EXPECT_EQ(spool_->read_request(id)->version->id, models_[1].version->id);
+}
+
+TEST_F(DispatcherTest, AnUnboundRequestKeepsItsVersionIfTheNamesResolutionFails) {
   pair_.activation_sequence = 2;
+  pair_.forged_description = "forged";
   submit_unbound_request();
   loop_.run_for(10s);
   ASSERT_EQ(count_outcomes(RequestState::kSucceeded), 1);

@@ -204,9 +204,10 @@ std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submissio
     for (const std::string& name : model_names) {
       NewRequest& request = requests.emplace_back(create_request(submission, name));
       request.inspect_image = [&](const model::Manifest& manifest) { return decoder.inspect_image(manifest); };
-      const client::VersionResult version = !refusal.is_ok() ? refusal.get_error()
-                                            : is_draining_   ? make_draining_error()
-                                                             : resolve_model(name, submission.version_id, &request.record.is_unbound);
+      const client::VersionResult version =
+          !refusal.is_ok() ? refusal.get_error()
+          : is_draining_   ? make_draining_error()
+                           : resolve_model(name, submission.version_id, &request.record.is_unbound);
       if (version.is_ok()) {
         request.record.version = *version;
         decoder.expect_version((*version)->manifest);
@@ -294,7 +295,7 @@ NewRequest RequestService::create_request(const Submission& submission, const st
                                    .priority = submission.priority,
                                    .interface = submission.interface,
                                    .timeout = submission.timeout.value_or(default_timeout),
- .is_unbound = submission.is_resolved_version_expired},
+                                   .is_unbound = submission.is_resolved_version_expired},
                         .sender = submission.sender,
                         .resend_key = compute_resend_key(submission.interface, model_name, submission.identity,
                                                          submission.version_id, contents),
@@ -313,7 +314,8 @@ Status RequestService::prepare_request(const Submission& submission, const Input
                                        NewRequest& request) {
   const TimePoint start_time = loop_.get_time();
   if (request.record.version == nullptr) {
-    TWINFER_ASSIGN_OR_RETURN(request.record.version, resolve_model(request.model_name, submission.version_id, &request.record.is_unbound));
+    TWINFER_ASSIGN_OR_RETURN(request.record.version,
+                             resolve_model(request.model_name, submission.version_id, &request.record.is_unbound));
   }
   TWINFER_ASSIGN_OR_RETURN(request.site_thresholds,
                            resolve_site_thresholds(options_.findings, request.record.version->manifest));
@@ -404,7 +406,8 @@ Result<std::string> RequestService::render_overlay(const RequestRecord& record, 
   return render_result_on_file(record, decoders_, file_contents);
 }
 
-client::VersionResult RequestService::resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, bool* is_expired) {
+client::VersionResult RequestService::resolve_model(const std::string& name, std::optional<ModelVersionId> version_id,
+                                                    bool* is_expired) {
   const auto promise = std::make_shared<std::promise<std::pair<client::VersionResult, bool>>>();
   auto result = promise->get_future();
   loop_.post(lifetime_.bind_callback([this, name, version_id, promise] {

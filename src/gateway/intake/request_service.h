@@ -86,7 +86,8 @@ class RequestService {
                                      const Claimant& claimant);
   // With the site's thresholds. Sets `is_expired` if no server has confirmed that the version is still active.
   Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
-                                                                   std::optional<ModelVersionId> version_id, bool* is_expired = nullptr);
+                                                                   std::optional<ModelVersionId> version_id,
+                                                                   bool* is_expired = nullptr);
 
   // kNotFound if `id` is unknown or expired, and kDataLoss if its record is damaged.
   Result<RequestRecord> read_request(RequestId id) { return spool_->read_request(id); }

@@ -11,7 +11,7 @@ struct EndedLease {
   Lease lease;                            // The other fields are discarded unless it is valid.
   std::optional<Result<Logits>> outcome;  // Absent: the request returns to its queue.
   wire::EvaluationHistory history;
-  std::optional<wire::StoredUsageCounter> usage;  // Of a result.
+  std::optional<wire::StoredUsageCounter> usage;              // Of a result.
   std::shared_ptr<const model::ModelVersion> active_version;  // Binds an unbound request.
 };
 

@@ -269,7 +269,11 @@ class PromiseChecker:
         history = [
             result["body"]
             | {"scan_index": scan.index, "submission_unix_time_s": scan.arrival_time_s}
-            | {"completion_unix_time_s": (result if is_unbound(acknowledgement["body"]) else acknowledgement)["end_time_s"]}
+            | {
+                "completion_unix_time_s": (result if is_unbound(acknowledgement["body"]) else acknowledgement)[
+                    "end_time_s"
+                ]
+            }
             for scan in self.record.scans
             if get_interface(scan.index) not in PINNED_INTERFACES
             for result, acknowledgement in zip(scan.list_results()[:1], scan.list_acknowledgements(), strict=False)
