@@ -25,13 +25,13 @@ Result<std::shared_ptr<const model::ModelVersion>> resolve_path(const RouteConte
 
 // A resend belongs to the version of its request, which may be inactive or retired by now.
 Result<std::shared_ptr<const model::ModelVersion>> resolve_submission(const RouteContext& context,
-                                                                      const Submission& submission) {
+                                                                      Submission& submission) {
   std::shared_ptr<const model::ModelVersion> version;
   if (!submission.identity.key.empty()) {
     const ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity);
     TWINFER_ASSIGN_OR_RETURN(version, context.spool.get_admission().find_request_version(key));
   }
-  return version != nullptr ? version : context.service.resolve_model(submission.model_name, submission.version_id);
+  return version != nullptr ? version : context.service.resolve_model(submission.model_name, submission.version_id, &submission.is_resolved_version_expired);
 }
 
 Result<HttpResponse> describe_server(const RouteContext&, HttpRequest&) {

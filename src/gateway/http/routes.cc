@@ -118,7 +118,7 @@ Json describe_request(const RequestRecord& record) {
   Json description = {{"request_id", record.id.to_hex()},
                       {"status", get_name(record.state)},
                       {"model", manifest.name},
-                      {"model_version", record.version->id.to_hex()},
+                      {"model_version", record.is_unbound ? Json() : Json(record.version->id.to_hex())},
                       {"priority", get_name(record.priority)},
                       {"interface", get_name(record.interface)},
                       {"accepted_at", format_time(record.acceptance_time)}};
