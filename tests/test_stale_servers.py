@@ -162,7 +162,7 @@ def test_a_scan_of_an_outage_gets_the_version_that_the_gateway_has_missed(start_
         assert (confirmation["status"], confirmation["model_version"]) == ("pending", None)
         cluster.restart_nodes(get_server_names(0))
         result = gateway.wait_for_result(confirmation["request_id"])
-        expected_logits = json.loads(run_twinfer("reference", models[1], scan).stdout)["logits_fixed_point"]
+        expected_logits = json.loads(run_twinfer("reference", models[1], scan, "--json").stdout)["logits_fixed_point"]
         assert (result["model_version"], result["logits_fixed_point"]) == (version, expected_logits)
 
 
