@@ -21,7 +21,7 @@ twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevo
                              "is_serving.0, first_. Actual: false")
 twinfer_add_expected_failure(model_test APublicationRestoresALostShareAfterTheReplacementOfBothCas
                              "Value of: restore_to")
-twinfer_add_expected_failure(client_test AScanLateInACutGetsTheVersionOfAConfirmedActivation
+twinfer_add_expected_failure(gateway_test AScanLateInACutGetsAnActiveVersionWithAnotherInput
                              "models_.1..version->id")
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault
                              "values: fleet.run_scans")

@@ -143,7 +143,9 @@ def test_a_gateway_shows_restored_servers_that_they_lack_a_restriction(start_clu
         assert "does not allow hospital" in denial.stdout + denial.stderr
 
 
-def test_a_scan_of_an_outage_gets_the_version_that_the_gateway_has_missed(start_cluster_on_each_spool, models, scan, run_twinfer):
+def test_a_scan_of_an_outage_gets_the_version_that_the_gateway_has_missed(
+    start_cluster_on_each_spool, models, scan, run_twinfer
+):
     with start_cluster_on_each_spool(dealers=2, gateways=1, round_trip_ms=0) as cluster:
         gateway = Gateway(cluster)
         former_version = publish_version(cluster, models[0])

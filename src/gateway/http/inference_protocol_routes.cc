@@ -31,7 +31,9 @@ Result<std::shared_ptr<const model::ModelVersion>> resolve_submission(const Rout
     const ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity);
     TWINFER_ASSIGN_OR_RETURN(version, context.spool.get_admission().find_request_version(key));
   }
-  return version != nullptr ? version : context.service.resolve_model(submission.model_name, submission.version_id, &submission.is_resolved_version_expired);
+  return version != nullptr ? version
+                            : context.service.resolve_model(submission.model_name, submission.version_id,
+                                                            &submission.is_resolved_version_expired);
 }
 
 Result<HttpResponse> describe_server(const RouteContext&, HttpRequest&) {
