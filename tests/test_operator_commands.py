@@ -197,6 +197,38 @@ def export_edited_ledger(cluster, statement, export):
     cluster.run_twinfer("ledger", "export", data_directory, "--output", export)
 
 
+def test_a_pair_that_loses_both_disks_gets_its_ledger_back(start_cluster, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 5)
+    names = get_server_names(0)
+
+    def count_bundles(path):
+        with (
+            contextlib.suppress(sqlite3.OperationalError),
+            contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database,
+        ):
+            return database.execute("SELECT count(*) FROM consumed_bundles").fetchone()[0]
+
+    with start_cluster(pairs=2, dealers=1, round_trip_ms=0) as cluster:
+        directories = [cluster.get_node_directory(name) / "data" for name in names]
+        cluster.publish_model(model)
+        cluster.stop_nodes(get_server_names(1), signal.SIGTERM)
+        run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear")
+        cluster.restart_nodes(get_server_names(1))
+        # Party 1 stays without a copy, so its records must come through its partner.
+        wait_until(
+            lambda: (
+                count_bundles(cluster.get_node_directory("pair1-party0") / f"data/ledger.sqlite.{names[0]}.copy") == 5
+            ),
+            60,
+        )
+        cluster.stop_nodes([*names, "pair1-party1"], signal.SIGKILL)
+        for directory in directories:
+            shutil.rmtree(directory)
+        cluster.restart_nodes(names)
+        wait_until(lambda: [count_bundles(directory / "ledger.sqlite") for directory in directories] == [5, 5], 60)
+    assert json.loads(run_twinfer("audit", *directories, "--json").stdout)["consumed_bundle_count"] == 5
+
+
 def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 3)
     exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]

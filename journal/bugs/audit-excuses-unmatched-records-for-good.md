@@ -15,6 +15,9 @@ Comparing the two exports' times without an index: the operators' clocks may dif
 **What failed.** The first version dated a merged export by its newest source. An independent tester of this fix (a model) added one server's late export, and
 another pair's record was declared lost (`late_export_declares_records_lost`, `ALateExportOfAnotherServerMakesNoRecordLost`).
 
+The second version was then defeated by one repeated export, such as the kept one of a lost disk (`kept_export_excuses_lost_records`, by an independent tester of the operator's tools, a model).
+A merge of old and new exports now also counts as the party's next if all of the other party's are newer, or if its newest is 12 hours newer than the previous audit's (`TheKeptExportOfALostDiskExcusesNoRecord`).
+
 **Cost.** Audit index format 2. A single audit with a fraction still cannot verify the records that it excuses.
 
 **Tests.** `ARecordThatANewerExportStillLacksIsLost`, and `test_the_daily_audit_fails_once_for_a_record_that_newer_exports_still_lack`.

@@ -40,22 +40,25 @@ class ServerService final : public node::NodeService {
                              usage::CounterStore::open_file(config.data_directory / "usage.sqlite",
                                                             server::UsageRecorder::kMaxDailyCounterCount));
     TWINFER_ASSIGN_OR_RETURN(
-        server_, server::Server::start_server(config, {.loop = resources.loop,
-                                                       .workers = resources.workers,
-                                                       .ledger_executor = resources.disk_executor,
-                                                       .model_executor = model_executor_,
-                                                       .usage_executor = usage_executor_,
-                                                       .random = get_system_random(),
-                                                       .network = resources.network,
-                                                       .verifier = resources.verifier,
-                                                       .metrics = resources.metrics,
-                                                       .ledger = std::move(ledger),
-                                                       .model_disk = std::move(model_disk),
-                                                       .failed_check_directory = std::move(failed_checks),
-                                                       .failed_check_copy_directory = std::move(failed_check_copies),
-                                                       .usage_store = std::move(usage_store),
-                                                       .plans_in_parallel = true,
-                                                       .planner = &planner_}));
+        server_, server::Server::start_server(
+                     config, {.loop = resources.loop,
+                              .workers = resources.workers,
+                              .ledger_executor = resources.disk_executor,
+                              .model_executor = model_executor_,
+                              .usage_executor = usage_executor_,
+                              .random = get_system_random(),
+                              .network = resources.network,
+                              .verifier = resources.verifier,
+                              .metrics = resources.metrics,
+                              .ledger = std::move(ledger),
+                              .model_disk = std::move(model_disk),
+                              .failed_check_directory = std::move(failed_checks),
+                              .failed_check_copy_directory = std::move(failed_check_copies),
+                              .usage_store = std::move(usage_store),
+                              .plans_in_parallel = true,
+                              .planner = &planner_,
+                              .ledger_copies = {&ledger_copy_executor_,
+                                                std::bind_front(ledger::open_ledger_copy, config.data_directory)}}));
     return {};
   }
 
@@ -82,6 +85,7 @@ class ServerService final : public node::NodeService {
   WorkerPool model_executor_{1};
   WorkerPool usage_executor_{1};
   WorkerPool planner_{1};
+  WorkerPool ledger_copy_executor_{1};
   std::unique_ptr<server::Server> server_;
 };
 

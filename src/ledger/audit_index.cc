@@ -8,6 +8,9 @@ namespace {
 
 using storage::SqliteDatabase;
 
+// Half the interval of the daily audit.
+constexpr uint64_t kMaxLateExportDelayUs = uint64_t{12} * 3600 * 1'000'000;
+
 // `parties` has one bit for each party whose sources hold the use. Triggers keep the totals, so no query scans a table.
 constexpr std::string_view kIndexSchema = R"(
   CREATE TABLE totals (table_name PRIMARY KEY, id_count, repeated_id_count);
@@ -88,14 +91,19 @@ Status copy_uses(const UseTable& table, SqliteDatabase& merged, SqliteDatabase& 
       {}, insert_row);
 }
 
-// Lists the unmatched records that this audit's exports must match, since all of a party's are newer than any before.
+// Lists the unmatched records that this audit's exports must match, since a party's are its next ones. They are if all
+// are newer than any before. Beside a repeated one, a newer one could be a late addition to the previous audit instead,
+// but not if all of the other party's are newer too, or after kMaxLateExportDelayUs.
 Status select_due_records(SqliteDatabase& index, const ExportPeriods& export_periods) {
   TWINFER_ASSIGN_OR_RETURN(const uint64_t previous_time_us, index.query_integer("SELECT time_us FROM newest_export"));
   unsigned newer_parties = 0;
   uint64_t newest_time_us = previous_time_us;
   for (size_t party = 0; party < export_periods.size(); ++party) {
     const ExportPeriod period = export_periods[party].value_or(ExportPeriod());
-    newer_parties |= unsigned{period.first_time_us > previous_time_us} << party;
+    const bool is_other_newer = export_periods[1 - party].value_or(ExportPeriod()).first_time_us > previous_time_us;
+    const bool is_next = period.first_time_us > previous_time_us ||
+                         period.last_time_us > previous_time_us + (is_other_newer ? 0 : kMaxLateExportDelayUs);
+    newer_parties |= unsigned{is_next} << party;
     newest_time_us = std::max(newest_time_us, period.last_time_us);
   }
   TWINFER_RETURN_IF_ERROR(index.run_script(

@@ -230,9 +230,9 @@ Status repair_sessions(SqliteDatabase& database) {
   });
 }
 
-Result<SqliteDatabase> open_database(const std::filesystem::path& data_directory) {
+Result<SqliteDatabase> open_database(const std::filesystem::path& path) {
   std::error_code error;
-  std::filesystem::create_directories(data_directory, error);
+  std::filesystem::create_directories(path.parent_path(), error);
   if (error) {
     return make_error(ErrorCode::kIoFailure, "cannot create the data directory: {}", error.message());
   }
@@ -240,11 +240,21 @@ Result<SqliteDatabase> open_database(const std::filesystem::path& data_directory
   SqliteFormat format = kFormat;
   format.schema = schema;
   format.has_slow_readers = true;  // Exports and audits.
-  TWINFER_ASSIGN_OR_RETURN(
-      SqliteDatabase database,
-      storage::open_durable_database(get_ledger_path(data_directory), format, "PRAGMA journal_size_limit = 8388608"));
+  TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database,
+                           storage::open_durable_database(path, format, "PRAGMA journal_size_limit = 8388608"));
   TWINFER_RETURN_IF_ERROR(repair_sessions(database));
   return database;
+}
+
+Result<std::unique_ptr<Ledger>> open_ledger_file(const std::filesystem::path& path) {
+  Result<SqliteDatabase> database = open_database(path);
+  if (!database.is_ok()) {
+    return add_context(database.get_error(), fmt::format("ledger {}", path.string()));
+  }
+  std::unique_ptr<Ledger> ledger = std::make_unique<SqliteLedger>(*std::move(database), path);
+  // Tests the disk, and takes the extra sync of a new log's header out of the first batch.
+  TWINFER_RETURN_IF_ERROR(ledger->append_records({}));
+  return ledger;
 }
 
 }  // namespace
@@ -254,15 +264,12 @@ std::filesystem::path get_ledger_path(const std::filesystem::path& data_director
 }
 
 Result<std::unique_ptr<Ledger>> open_sqlite_ledger(const std::filesystem::path& data_directory) {
-  const std::filesystem::path path = get_ledger_path(data_directory);
-  Result<SqliteDatabase> database = open_database(data_directory);
-  if (!database.is_ok()) {
-    return add_context(database.get_error(), fmt::format("ledger {}", path.string()));
-  }
-  std::unique_ptr<Ledger> ledger = std::make_unique<SqliteLedger>(*std::move(database), path);
-  // Tests the disk, and takes the extra sync of a new log's header out of the first batch.
-  TWINFER_RETURN_IF_ERROR(ledger->append_records({}));
-  return ledger;
+  return open_ledger_file(get_ledger_path(data_directory));
+}
+
+Result<std::unique_ptr<Ledger>> open_ledger_copy(const std::filesystem::path& data_directory,
+                                                 const std::string& server_name) {
+  return open_ledger_file(fmt::format("{}.{}.copy", get_ledger_path(data_directory).string(), server_name));
 }
 
 Result<uint64_t> read_ledger_version(SqliteDatabase& database, std::string_view schema_name) {

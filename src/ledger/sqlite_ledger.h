@@ -19,6 +19,9 @@ std::filesystem::path get_ledger_path(const std::filesystem::path& data_director
 // Creates the directory and the ledger if they are absent. Upgrades a file of version 1, and leaves one of another
 // format or version unchanged and fails. Each refused reuse is also stored, for the audit.
 Result<std::unique_ptr<Ledger>> open_sqlite_ledger(const std::filesystem::path& data_directory);
+// The same for this server's copy of another's ledger. Its name is matched by the runbook's `ledger.sqlite*`.
+Result<std::unique_ptr<Ledger>> open_ledger_copy(const std::filesystem::path& data_directory,
+                                                 const std::string& server_name);
 
 // Checks the magic of the attached database `schema_name`, and returns its format version if this release reads it.
 Result<uint64_t> read_ledger_version(storage::SqliteDatabase& database, std::string_view schema_name);

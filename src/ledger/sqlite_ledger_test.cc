@@ -403,6 +403,18 @@ TEST_F(DailyAuditTest, ALateExportOfAnotherServerMakesNoRecordLost) {
   EXPECT_EQ(std::pair(report.unmatched_record_count, report.lost_record_count), std::pair(uint64_t{1}, uint64_t{0}));
 }
 
+TEST_F(DailyAuditTest, TheKeptExportOfALostDiskExcusesNoRecord) {
+  ASSERT_TRUE(partner_->append_records(records_).is_ok() && ledger_->append_records(records_).is_ok());
+  ASSERT_TRUE(ledger_->append_records({create_record(3, 1)}).is_ok());
+  export_day({});
+  EXPECT_EQ(audit_day(0).unmatched_record_count, 1);
+  export_day({});
+  const std::unique_ptr<Ledger> other_ledger = *open_sqlite_ledger(root_ / "other");
+  ASSERT_TRUE(export_ledgers({get_export_path(1, 0), root_ / "other"}, root_ / "merged.export").is_ok());
+  const AuditReport report = *audit_ledgers({get_export_path(0, 1), root_ / "merged.export"}, root_ / "index.sqlite");
+  EXPECT_EQ(report.newly_lost_record_count, 1);
+}
+
 TEST_F(DailyAuditTest, NoFlippedBitOfAnExportChangesAnAuditOrEntersTheIndex) {
   export_day(records_);
   const std::filesystem::path damaged_path = root_ / "damaged.export";

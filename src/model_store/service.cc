@@ -124,8 +124,8 @@ void ModelService::handle_message(uint64_t peer_id, transport::Message message) 
 
 Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& request, Buffer payload) {
   const identity::Identity& peer = peers_.at(peer_id).connection->get_peer();
-  if ((request.has_usage_cursor() || request.has_failed_checks()) && peer.role == identity::Role::kServer &&
-      handle_server_request_) {
+  if ((request.has_usage_cursor() || request.has_failed_checks() || request.has_ledger_exchange()) &&
+      peer.role == identity::Role::kServer && handle_server_request_) {
     handle_server_request_(
         request, peers_.at(peer_id).lifetime.bind_callback(
                      [this, peer_id](const wire::VendorResponse& response) { send_response(peer_id, response); }));

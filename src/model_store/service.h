@@ -48,7 +48,7 @@ class ModelService {
   void set_preparation_planner(Callback<std::optional<Duration>(ModelVersionId)> plan_preparation) {
     plan_preparation_ = std::move(plan_preparation);
   }
-  // Answers `usage_cursor` and `failed_checks`, which are refused without it.
+  // Answers `usage_cursor`, `failed_checks` and `ledger_exchange`, which are refused without it.
   using ServerRequestHandler = Callback<void(const wire::VendorRequest&, Callback<void(wire::VendorResponse)>)>;
   void set_server_request_handler(ServerRequestHandler handler) { handle_server_request_ = std::move(handler); }
 

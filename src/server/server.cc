@@ -8,6 +8,7 @@
 #include "server/latency_target.h"
 #include "server/model_admission.h"
 #include "supply/known_answer.h"
+#include "wire/error_codec.h"
 #include "wire/evaluation.h"
 
 namespace twinfer::server {
@@ -70,6 +71,16 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
           }),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
+      ledger_replicator_(
+          resources.loop, resources.network, config_, ledger_writer_, resources.ledger_copies,
+          {.has_partners_records = [this] { return session_ != nullptr && session_->check_readiness().is_ok(); },
+           .on_restored =
+               [this] {
+                 if (session_ != nullptr) {
+                   session_->end_session(
+                       make_error(ErrorCode::kUnavailable, "the partner must copy restored ledger records"));
+                 }
+               }}),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),
       failed_check_replicator_(resources.loop, resources.ledger_executor, resources.network, config_, failed_checks_,
                                resources.failed_check_copy_directory),
@@ -208,6 +219,18 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
 }
 
 void Server::answer_server(const wire::VendorRequest& request, Callback<void(wire::VendorResponse)> on_done) {
+  if (request.has_ledger_exchange()) {
+    wire::VendorResponse response;
+    if (Result<wire::LedgerExchange> answer = ledger_replicator_.answer_exchange(request.ledger_exchange());
+        answer.is_ok()) {
+      *response.mutable_ledger_exchange() = *std::move(answer);
+    } else {
+      *response.mutable_error() = encode_error(answer.get_error());
+    }
+    context_.loop.post(
+        [on_done = std::move(on_done), response = std::move(response)]() mutable { on_done(std::move(response)); });
+    return;
+  }
   if (request.has_failed_checks()) {
     failed_check_replicator_.exchange_checks(request.failed_checks(),
                                              [on_done = std::move(on_done)](wire::FailedChecks checks) mutable {

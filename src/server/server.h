@@ -9,6 +9,7 @@
 #include "node_status.pb.h"
 #include "server/client_service.h"
 #include "server/failed_check_replicator.h"
+#include "server/ledger_replicator.h"
 #include "server/monitor_service.h"
 #include "server/session/connector.h"
 #include "server/session/session.h"
@@ -36,6 +37,7 @@ struct ServerResources {
   std::shared_ptr<usage::CounterStore> usage_store;  // Used on `usage_executor`. Null keeps no counts.
   bool plans_in_parallel = false;                    // See ModelStoreLimits. Simulations use no threads.
   Executor* planner = nullptr;                       // See ModelStoreLimits.
+  LedgerCopyStorage ledger_copies;
 };
 
 // Created, used and destroyed on the loop's thread.
@@ -88,6 +90,7 @@ class Server {
   model_store::ModelService model_service_;
   model_store::ModelReplicator model_replicator_;
   ledger::LedgerWriter ledger_writer_;
+  LedgerReplicator ledger_replicator_;
   FailedCheckLog failed_checks_;
   FailedCheckReplicator failed_check_replicator_;
   dealer::DealerClient dealer_client_;

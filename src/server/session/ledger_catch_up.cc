@@ -17,7 +17,15 @@ constexpr uint64_t kReadRecordCount = 512;
 
 LedgerCatchUp::LedgerCatchUp(ledger::LedgerWriter& ledger_writer, PeerLink& link,
                              Callback<void(const Error&)> on_failure)
-    : ledger_writer_(ledger_writer), link_(link), on_failure_(std::move(on_failure)) {
+    : LedgerCatchUp(
+          ledger_writer, [&link](const wire::PeerMessage& message) { link.send_control_message(message); },
+          std::move(on_failure)) {
+  tests_disk_ = true;
+}
+
+LedgerCatchUp::LedgerCatchUp(ledger::LedgerWriter& ledger_writer, Callback<void(const wire::PeerMessage&)> send_message,
+                             Callback<void(const Error&)> on_failure)
+    : ledger_writer_(ledger_writer), send_message_(std::move(send_message)), on_failure_(std::move(on_failure)) {
   read_watermarks();
 }
 
@@ -49,7 +57,7 @@ void LedgerCatchUp::send_watermarks(const std::vector<Watermark>& watermarks) {
   }
   own_watermarks_.is_complete = watermarks.size() < kPageWatermarkCount;
   page.set_is_last_watermark_page(own_watermarks_.is_complete);
-  link_.send_control_message(message);
+  send_message_(message);
 }
 
 Status LedgerCatchUp::handle_message(const wire::PeerCatchUp& message) {
@@ -139,7 +147,7 @@ void LedgerCatchUp::send_next_page() {
     }
     missing_ranges_ = std::move(page->remaining_ranges);
     is_awaiting_acknowledgement_ = !missing_ranges_.empty();
-    link_.send_control_message(page->message);
+    send_message_(page->message);
   }));
 }
 
@@ -148,6 +156,11 @@ Status LedgerCatchUp::store_page(const wire::PeerCatchUp& page) {
     TWINFER_ASSIGN_OR_RETURN(received_records_.emplace_back(), decode_record(entry));
   }
   has_last_page_ = page.is_last_record_page();
+  has_received_records_ |= !page.records().empty();
+  if (has_last_page_ && !has_received_records_ && !tests_disk_) {
+    is_complete_ = true;
+    return {};
+  }
   is_page_pending_ = true;
   finish_page();
   return {};
@@ -175,7 +188,7 @@ void LedgerCatchUp::finish_page() {
   if (!has_last_page_) {
     wire::PeerMessage message;
     message.mutable_catch_up()->set_is_acknowledgement(true);
-    link_.send_control_message(message);
+    send_message_(message);
   }
 }
 

@@ -14,10 +14,14 @@ class LedgerCatchUp {
   static constexpr size_t kPageWatermarkCount = 32768;
 
   LedgerCatchUp(ledger::LedgerWriter& ledger_writer, PeerLink& link, Callback<void(const Error&)> on_failure);
+  // For another peer than the partner. It writes nothing unless it receives records.
+  LedgerCatchUp(ledger::LedgerWriter& ledger_writer, Callback<void(const wire::PeerMessage&)> send_message,
+                Callback<void(const Error&)> on_failure);
 
   Status handle_message(const wire::PeerCatchUp& message);
   // True once this ledger holds every record of the partner's.
   bool is_complete() const { return is_complete_; }
+  bool has_received_records() const { return has_received_records_; }
 
  private:
   using Watermark = ledger::Watermark;
@@ -44,7 +48,7 @@ class LedgerCatchUp {
   void finish_page();
 
   ledger::LedgerWriter& ledger_writer_;
-  PeerLink& link_;
+  Callback<void(const wire::PeerMessage&)> send_message_;
   Callback<void(const Error&)> on_failure_;
   WatermarkStream own_watermarks_;
   WatermarkStream partner_watermarks_;
@@ -56,6 +60,8 @@ class LedgerCatchUp {
   bool is_committing_ = false;
   bool has_last_page_ = false;
   bool is_complete_ = false;
+  bool has_received_records_ = false;
+  bool tests_disk_ = false;  // By a commit, even without records.
   Lifetime lifetime_;
 };
 
