@@ -17,6 +17,7 @@
 #include "compiler/transposition.h"
 #include "compiler/tuning.h"
 #include "imaging/scan_list.h"
+#include "model/canary.h"
 #include "model/contract.h"
 #include "model/weight_norms.h"
 
@@ -215,6 +216,7 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
                            tune_model(imported, std::move(graph), std::move(manifest), std::move(images.calibration),
                                       std::move(images.held_out), options));
   model::declare_weight_norms(compilation.model.manifest.program, compilation.model.parameters);
+  TWINFER_RETURN_IF_ERROR(model::evaluate_canary(compilation.model));
   compilation.accuracy.distinct_image_count = images.distinct_count;
   compilation.model.validation.calibration_image_count = images.distinct_count;
   return compilation;

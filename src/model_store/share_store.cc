@@ -225,9 +225,9 @@ void ShareStore::load_weights(ModelVersionId version_id,
       return {};
     }
     auto read_weights = [stored, version_id, party = party_](ModelDisk& disk) -> ServedResult {
-      TWINFER_ASSIGN_OR_RETURN(model::Parameters parameters, read_share_parameters(disk, version_id, party));
-      auto party_model = std::make_shared<const protocol::PartyModel>(stored->plan, std::move(parameters));
-      return std::make_shared<const ServedModel>(ServedModel{*stored, std::move(party_model)});
+      TWINFER_ASSIGN_OR_RETURN(model::ModelShare share, read_model_share(disk, version_id, party));
+      auto party_model = std::make_shared<const protocol::PartyModel>(stored->plan, std::move(share.parameters));
+      return std::make_shared<const ServedModel>(ServedModel{*stored, std::move(party_model), share.get_canary_key()});
     };
     queue_.run_on_disk(std::move(read_weights), [=, this, on_done = std::move(on_done)](ServedResult served) mutable {
       if (served.is_ok()) {

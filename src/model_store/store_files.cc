@@ -186,9 +186,14 @@ Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party p
   return plan_share({name, file.second, file.first.version}, limits);
 }
 
-Result<model::Parameters> read_share_parameters(ModelDisk& disk, ModelVersionId version_id, Party party) {
+Result<model::ModelShare> read_model_share(ModelDisk& disk, ModelVersionId version_id, Party party) {
   TWINFER_ASSIGN_OR_RETURN(auto file, read_share_file(disk, get_share_name(version_id), party));
-  return std::move(file.first.parameters);
+  return std::move(file.first);
+}
+
+Result<model::Parameters> read_share_parameters(ModelDisk& disk, ModelVersionId version_id, Party party) {
+  TWINFER_ASSIGN_OR_RETURN(model::ModelShare share, read_model_share(disk, version_id, party));
+  return std::move(share.parameters);
 }
 
 Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, const ModelStoreLimits& limits) {

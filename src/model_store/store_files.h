@@ -30,7 +30,8 @@ void log_unserved_share(const std::string& name, const Error& error);
 // `name` begins with the version id that the file must have.
 Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, const ModelStoreLimits& limits);
 
-// Verifies the share file, and returns its weights and biases.
+// Verifies the share file, and returns it or its weights and biases.
+Result<model::ModelShare> read_model_share(ModelDisk& disk, ModelVersionId version_id, Party party);
 Result<model::Parameters> read_share_parameters(ModelDisk& disk, ModelVersionId version_id, Party party);
 
 struct StoreContents {

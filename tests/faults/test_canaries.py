@@ -138,6 +138,31 @@ def test_a_gateway_finds_a_single_pair_that_changed_during_its_restart(twinfer_b
         wait_until(lambda: gateway.send_request("/v1/canaries").json["verdicts"])
 
 
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_a_gateway_judges_a_single_pair_by_its_first_canary(twinfer_binary, run_twinfer, tmp_path, is_faulty):
+    model, scan = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1) / "000.png"
+    flags = ["--dealers", 1, "--gateways", 1, "--round-trip-ms", 2]
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 1, flags, tap_arguments=None) as cluster:
+        gateway = Gateway(cluster)
+        if is_faulty:
+            cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+            cluster.insert_tap(0, ["--flip-scan-bits"])
+            cluster.restart_nodes(get_server_names(0))
+
+        def count_canaries():
+            return cluster.get_metric("gateway0", "twinfer_gateway_canaries_total")
+
+        def classify_scan():
+            return gateway.send_request("/v1/models/linear/infer", scan.read_bytes()).status == 200
+
+        if is_faulty:
+            assert classify_scan()
+            wait_until(lambda: gateway.send_request("/v1/canaries").json["verdicts"])
+        else:  # A pair's second canary follows the result of its first.
+            wait_until(lambda: classify_scan() and count_canaries() >= 2)
+            assert gateway.send_request("/v1/canaries").json["verdicts"] == []
+
+
 def test_a_node_stops_after_a_bit_flip_in_its_machine_code(start_cluster):
     with start_cluster(dealers=1) as cluster:
         process = Path(f"/proc/{cluster.read_processes()['dealer0']['pid']}")
