@@ -12,7 +12,7 @@ from harness.cluster import Cluster
 from harness.json_lines import parse_json_lines
 from harness.loopback import fetch_text, reserve_address
 from harness.polling import wait_until
-from harness.postgres import LONG_CONNECT_TIMEOUT, start_postgres
+from harness.postgres import start_postgres
 from harness.programs import DEFAULT_BINARY, REPOSITORY, Program
 from selenium import webdriver
 
@@ -106,8 +106,7 @@ def write_model(twinfer_binary, tmp_path):
 
 @pytest.fixture(scope="module")
 def replicated_postgres():
-    with start_postgres(has_standby=True, syncs_files=False) as primary:
-        primary.url_query = LONG_CONNECT_TIMEOUT
+    with start_postgres(has_standby=True) as primary:
         yield primary
 
 

@@ -22,7 +22,7 @@ def test_burst_after_an_idle_time_is_accepted(run_twinfer, start_cluster, replic
 
     url, (scan,) = replicated_postgres.create_database(), write_scans(tmp_path / "scans", 1).iterdir()
     if cause == "idle_session_timeout":
-        query_database(url, f"ALTER DATABASE {url.rpartition('/')[2].partition('?')[0]} SET {cause} = '3s'")
+        query_database(url, f"ALTER DATABASE {url.rpartition('/')[2]} SET {cause} = '3s'")
     with start_cluster(gateways=1, dealers=2, round_trip_ms=0, gateway_set=f"database_url={url}") as cluster:
         cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "chest"))
         gateway = Gateway(cluster)

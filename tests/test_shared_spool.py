@@ -19,7 +19,7 @@ from conftest import get_release_binary, wait_until
 from gateway_client import Gateway, compute_references, select_result, send_http_request
 from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
-from harness.postgres import LONG_CONNECT_TIMEOUT, query_database, start_postgres
+from harness.postgres import query_database, start_postgres
 from harness.programs import Program
 from mock_pacs import OUT_OF_RESOURCES, MockPacs, ReportingGateway, create_scan
 from pydicom import uid
@@ -50,16 +50,14 @@ class Hospital:
 
 
 @pytest.fixture
-def hospital(run_twinfer, start_cluster, tmp_path, request):
-    """An indirect parameter replaces the query of the database URL."""
+def hospital(run_twinfer, start_cluster, tmp_path):
     model = compile_linear_model(run_twinfer, tmp_path, "chest")
     references = compute_references(run_twinfer, model, sorted(write_scans(tmp_path / "scans", 16).iterdir()))
     pacs = MockPacs(64)
     with contextlib.ExitStack() as stack:
         stack.callback(pacs.server.shutdown)
         stack.callback(pacs.is_released.set)
-        primary = stack.enter_context(start_postgres(has_standby=True, syncs_files=False))
-        primary.url_query = getattr(request, "param", LONG_CONNECT_TIMEOUT)
+        primary = stack.enter_context(start_postgres(has_standby=True))
         url = primary.create_database()
         settings = [f"database_url={url}", "dicom.reports.ae_title=PACS"]
         settings.append(f"dicom.reports.address=127.0.0.1:{pacs.server.server_address[1]}")
@@ -227,12 +225,7 @@ def test_gateway_that_is_paused_inside_a_transaction_blocks_the_other_only_brief
             os.kill(pid, signal.SIGCONT)
 
 
-@pytest.mark.parametrize(
-    ("primary_failure", "hospital"),
-    [("crash", LONG_CONNECT_TIMEOUT), ("silence", ""), ("none", LONG_CONNECT_TIMEOUT)],
-    indirect=["hospital"],
-    ids=["crash", "silence", "none"],
-)
+@pytest.mark.parametrize("primary_failure", ["crash", "silence", "none"])
 def test_promotion_of_the_standby_loses_and_changes_nothing(hospital, primary_failure):
     """With "none", the former primary stays reachable and is the URL's first host."""
     with run_load(hospital) as load:
@@ -302,7 +295,7 @@ def test_poll_that_times_out_without_the_standby_shows_no_earlier_state(hospital
     path = f"/v1/requests/{request_id}?wait_s="
     assert gateway.send_request(path + "0.2").json["status"] == "pending"
     with ThreadPoolExecutor() as pool:
-        future = pool.submit(gateway.send_request, path + "10")
+        future = pool.submit(gateway.send_request, path + "5")
         time.sleep(1)
         hospital.primary.standby.stop_server()
         assert future.result().status == 503
@@ -386,7 +379,6 @@ def test_spool_is_converted_only_after_the_previous_release_has_stopped(previous
     assert select_result(gateway.wait_for_result(request_id)) == select_result(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 answers 409 once its spool is converted")
 def test_previous_release_refuses_uploads_to_a_converted_spool_as_retryable(previous_gateway, twinfer_binary):
     gateway, cluster = previous_gateway, Cluster(Program(twinfer_binary), previous_gateway.cluster.directory)
     cluster.send_signal(["gateway1"], signal.SIGSTOP)

@@ -20,8 +20,6 @@ from harness.programs import REPOSITORY, run_process
 # scripts/test unpacks the server here.
 PACKAGE_DIRECTORY = REPOSITORY / "build/services/postgresql-15"
 BINARY_DIRECTORY = Path("usr/lib/postgresql/15/bin")
-# A gateway's start fails after its default of 2 s, which only a silent server needs.
-LONG_CONNECT_TIMEOUT = "?connect_timeout=30"
 # PostgreSQL refuses to run as root.
 ACCOUNT = pwd.getpwnam("nobody") if os.geteuid() == 0 else None
 RUN_OPTIONS: dict[str, Any] = {"cwd": "/"}
@@ -45,7 +43,6 @@ class Postgres:
         self.log_file = directory / f"{name}.log"
         self.address = address
         self.url = f"postgresql://postgres@{address}/postgres"
-        self.url_query = ""  # For the URLs of create_database().
         self.process: subprocess.Popen[bytes] | None = None
         self.standby: Postgres | None = None
 
@@ -99,7 +96,7 @@ class Postgres:
         name = f"spool_{uuid.uuid4().hex}"
         query_database(self.url, f"CREATE DATABASE {name} OWNER twinfer")
         hosts = f"{self.address},{self.standby.address}" if self.standby else self.address
-        return f"postgresql://twinfer@{hosts}/{name}{self.url_query}"
+        return f"postgresql://twinfer@{hosts}/{name}"
 
 
 @contextlib.contextmanager

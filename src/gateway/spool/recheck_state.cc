@@ -3,6 +3,7 @@
 #include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
+#include "gateway/spool/row_batches.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -32,7 +33,7 @@ void apply_acknowledgement(wire::SpooledRequest& stored, wire::RecheckState& sta
 // Also those that need no recheck.
 std::vector<RecheckedRequest> load_undamaged_requests(Transaction& transaction, std::span<const std::string> ids) {
   std::vector<RecheckedRequest> requests;
-  for (const RequestRow& row : load_rows(transaction, ids)) {
+  for (const RequestRow& row : RowRange(transaction, ids)) {
     if (const Result<RequestId> id = RequestId::parse_bytes(row.id); id.is_ok() && row.stored) {
       requests.push_back({*id, copy_without_result(transaction, row), may_lack_transmissions(transaction, row),
                           transaction.read_version(row.stored->version_id()), row.event_number,

@@ -361,7 +361,7 @@ wire::SpooledRequest copy_without_result(Transaction& transaction, const Request
   stored.clear_logits_fixed_point();
   stored.clear_varint_logits();
   stored.clear_is_out_of_range();
-  return stored;
+  return wire::SpooledRequest(stored);  // Unlike `stored`, a copy keeps no capacity for the logits.
 }
 
 RelatedRecord convert_to_record(Transaction& transaction, const RequestRow& row) {

@@ -8,6 +8,7 @@
 #include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
+#include "gateway/spool/row_batches.h"
 #include "gateway/spool/tombstone_effects.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -32,7 +33,7 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
   const auto has_issuer = [&](const wire::ImageIdentifiers& image) {
     return !issuer || issuers.contains(image.issuer_of_patient_id());
   };
-  for (const RequestRow& row : load_rows(transaction, ids)) {
+  for (const RequestRow& row : RowRange(transaction, ids)) {
     if (const Result<RequestId> id = RequestId::parse_bytes(row.id);
         id.is_ok() && (!row.stored || has_issuer(row.get_image()))) {
       const auto version = row.stored ? transaction.read_version(row.stored->version_id()) : nullptr;
@@ -146,7 +147,7 @@ Status add_other_patients_copies(SpoolDatabase& database, const wire::ImageIdent
         std::back_inserter(ids));
     std::ranges::move(list_instance_ids(transaction, uids, transaction.list_model_names(), kMaxCopyCount),
                       std::back_inserter(ids));
-    for (const RequestRow& row : load_rows(transaction, ids)) {
+    for (const RequestRow& row : RowRange(transaction, ids)) {
       if (const Result<RequestId> id = RequestId::parse_bytes(row.id);
           id.is_ok() && row.stored && !row.get_image().is_anonymized() && has_other_patient(row.get_image(), image)) {
         result.kept_copy_ids.insert(*id);
@@ -325,7 +326,7 @@ Result<std::map<RequestId, std::string>> compute_study_digests(SpoolDatabase& da
       std::vector<std::string> kept_ids = list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, entry.first);
       std::erase_if(kept_ids, [&](const std::string& id) { return erased_ids.contains(id); });
       std::set<std::pair<std::string, std::string>> kept_images;
-      for (const RequestRow& row : load_rows(transaction, kept_ids)) {
+      for (const RequestRow& row : RowRange(transaction, kept_ids)) {
         kept_images.emplace(normalize_identifier(row.get_image().patient_id()), row.get_image().sop_instance_uid());
       }
       for (const FoundRequest* request : entry.second) {

@@ -5,6 +5,7 @@
 #include "gateway/reconciliation/decision.h"
 #include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/identifier_index.h"
+#include "gateway/spool/row_batches.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -75,7 +76,7 @@ bool has_other_order_number(const wire::Hl7Subject& first, const wire::Hl7Subjec
 WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
                                             const wire::Hl7Subject& subject) {
   WorklistPriority priority = WorklistPriority::kRoutine;
-  for (const RequestRow& row : load_rows(
+  for (const RequestRow& row : RowRange(
            transaction, list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid()))) {
     const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
     if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED &&
