@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
-from gateway_client import Gateway, send_http_request
+from gateway_client import Gateway
 from harness import resending
 from harness.dicom_files import encode_dataset
 from harness.resending import resend_delayed_message

@@ -343,7 +343,8 @@ def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path, former_entr
         for path in list(gateway.tombstone_file.parent.glob(f"{gateway.tombstone_file.name}*")):
             path.unlink()  # 0.2.0 had no request log either.
     restore_spool(gateway, backup_directory)
-    assert (restored_statuses := [request["status"] for request in list_requests(gateway)])[::2] == statuses[::2]
+    restored_statuses = [request["status"] for request in list_requests(gateway)]
+    assert restored_statuses[::2] == statuses[::2]
     assert list_hold_causes(gateway) == deliver_reports(gateway) == []
     if restored_statuses != statuses:
         raise ChangedOutcomeError(restored_statuses)

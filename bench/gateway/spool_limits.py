@@ -48,7 +48,7 @@ class Site:
     def send_request(self, path: str, body: bytes | None = None, patient_id: str = "") -> bytes:
         """Repeats a request that the gateway refuses for the time being."""
 
-        def try_request() -> bytes | None:
+        def try_request() -> bytes:
             address = self.cluster.get_node(GATEWAY)["http_url"].removeprefix("http://")
             with contextlib.closing(http.client.HTTPConnection(address, timeout=TIMEOUT_S)) as connection:
                 connection.request(
@@ -58,9 +58,9 @@ class Site:
                 contents = response.read()
             if response.status not in (200, 202, 503):
                 raise RuntimeError(f"{path} returned {response.status}: {contents[:200]!r}")
-            return None if response.status == 503 else contents
+            return b"" if response.status == 503 else contents
 
-        return bytes(wait_until(try_request, TIMEOUT_S))
+        return wait_until(try_request, TIMEOUT_S)
 
     def wait_for_zero(self, metric: str) -> None:
         wait_until(lambda: self.cluster.read_metrics(GATEWAY, TIMEOUT_S)[f"gateway_{metric}"] == 0, TIMEOUT_S)

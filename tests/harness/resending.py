@@ -13,8 +13,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from harness.cluster import CLUSTER_DIRECTORIES
 from pydicom import Dataset
+
+from harness.cluster import CLUSTER_DIRECTORIES
 
 Response = TypeVar("Response")
 
