@@ -429,11 +429,29 @@ TEST_F(ModelRegisterTest, AHospitalsCopyOfTheClaimSuspendsAModelWhoseRestriction
   }
 }
 
+TEST_F(ModelRegisterTest, AClaimSuspendsOnlyAServerWhoseRestrictionAdmitsAnExcludedHospital) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north", "south"}).is_ok());
+  set_isolated({4, 5}, true);
+  const auto forward_claim = [this] {
+    const auto& claim = processes_[0]->catalog.get_records().get_records().at("tiny.claim");
+    processes_[4]->store->get_records().apply_record(claim.signed_record, [](const Status& /*status*/) {});
+    loop_.run_for(10ms);
+  };
+  ASSERT_TRUE(renew_records(list_models()).is_ok() && renew_records(list_models()).is_ok());
+  ASSERT_TRUE(restrict_model({"east", "north", "south"}).is_ok());
+  forward_claim();
+  EXPECT_TRUE(check_access(4, "south").is_ok());
+  ASSERT_TRUE(restrict_model({"east", "north"}).is_ok() && renew_records(list_models()).is_ok());
+  forward_claim();
+  EXPECT_FALSE(check_access(4, "south").is_ok());
+}
+
 TEST_F(ModelRegisterTest, AThiefsClaimSuspendsNothingAfterItsRevocationAndARenewal) {
   publish_versions();
   const identity::Identity stolen{Role::kVendor, "vendor", "stolen"};
   for (size_t index = 0; index < server_count_; ++index) {
-    const auto claim = model::create_restriction_claim({RecordKind::kRestriction, "tiny", 9, {}, false, {"north"}});
+    const auto claim = model::create_restriction_claim({RecordKind::kRestriction, "tiny", 9, {}, false, {"north"}}, 9);
     ASSERT_TRUE(apply_record(claim, stolen, index).is_ok());
   }
   verifier_.revoked_names = {stolen.name};
@@ -605,6 +623,42 @@ TEST_F(ModelRegisterTest, NeitherAnOldDiskNorAnOldClusterFileReturnsANameToItsFo
     EXPECT_EQ(process->catalog.get_records().find_owner("tiny"), other_vendor_.organisation);
   }
   EXPECT_FALSE(is_serving(0, first_) || check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, AServerWithAnOldClusterFileAssignsNoNameToItsFormerOwner) {
+  transfer_name(vendor_);
+  publish_versions();
+  const wire::SignedRecord old_activation = processes_[0]->catalog.get_records().find_activation("tiny")->signed_record;
+  transfer_name(other_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 300 * kSecondMs).is_ok());
+  verifier_.assigned_owners = {{"tiny", vendor_.organisation}};
+  reload_servers();
+  // A hospital forwards the former owner's record, and the new owner commits a change.
+  processes_[0]->store->get_records().apply_record(old_activation, [](const Status& /*status*/) {});
+  VendorRequest request;
+  *request.mutable_commit()->mutable_ballot() =
+      model::sign_lifecycle_record({RecordKind::kClaim, "tiny", 100}, *signer_);
+  *request.mutable_commit()->add_records() =
+      model::sign_lifecycle_record({RecordKind::kRestriction, "tiny", 301 * kSecondMs}, *signer_);
+  ASSERT_TRUE(send_request(0, request).is_ok());
+  remove_assignment();
+  EXPECT_EQ(processes_[0]->catalog.get_records().find_owner("tiny"), other_vendor_.organisation);
+}
+
+TEST_F(ModelRegisterTest, ARestoredServerRecordsTheListedOwnerAtItsPartnersRecord) {
+  transfer_name(vendor_);
+  publish_versions();
+  const auto backup = disks_[0]->durable_files;
+  transfer_name(other_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 300 * kSecondMs).is_ok());
+  disks_[0]->files = disks_[0]->durable_files = backup;
+  restart_server(0);
+  processes_[0]->store->get_records().apply_record(
+      processes_[1]->catalog.get_records().find_activation("tiny")->signed_record, [](const Status& /*status*/) {});
+  loop_.run_for(10ms);
+  remove_assignment();
+  cut_power();
+  EXPECT_TRUE(is_serving(0, second_));
 }
 
 TEST_F(ModelRegisterTest, AServerTakesOnlyAClaimOutsideTheRegister) {

@@ -211,6 +211,22 @@ def test_publication_restores_each_lost_version_of_the_file(start_cluster, model
             assert json.loads(infer_scan(cluster, scan, "hospital0", *flags).stdout)["model_version"] == version
 
 
+def test_publication_restores_no_version_that_a_former_owner_has_retired(start_cluster, models, scan):
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        retired_version = publish_version(cluster, models[0])
+        flags = add_vendor(cluster, "successor")
+        version = publish_version(cluster, models[0])
+        run_command(cluster, "model", "retire", retired_version)
+        edit_file(cluster.file, "name = 'successor'\n", r"\g<0>model_names = ['chest']\n")
+        cluster.run_command("reload")
+        run_command(cluster, "model", "activate", version, *flags)
+        cluster.kill_node("pair0-party1")
+        shutil.rmtree(get_model_directory(cluster, "pair0-party1"))
+        cluster.restart_node("pair0-party1")
+        assert retired_version not in run_command(cluster, "model", "publish", models[0], *flags).stderr
+        assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
+
+
 def test_status_fails_if_no_server_has_the_active_share(start_cluster, models):
     with start_cluster(dealers=2, round_trip_ms=0) as cluster:
         version = publish_version(cluster, models[0])

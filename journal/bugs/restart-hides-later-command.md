@@ -11,6 +11,9 @@ Otherwise the command replaces only records that a log shows to be earlier. It r
 
 **Rejected.** Durable start times need the server's wall clock across the restart, and a lost or restored disk has none.
 
+**Limit.** A command starts when its program is loaded. An independent tester (a model) suspended one in the 50 ms before that, with `command_stalled_in_loader_undoes_change`, and it undid a later change.
+Linux keeps no time of an `execve`. The process's own start is that of the shell if the shell uses `exec`, so the last command of a script would yield to the script's earlier ones.
+
 **Cost.** A command fails, and must be repeated, if over half of the servers start between its own start and its listing, or are unreachable. A server of 0.3.0 has no log and counts as complete,
 so that an upgrade prevents no rollback.
 

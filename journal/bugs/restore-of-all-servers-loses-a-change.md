@@ -6,16 +6,19 @@
 
 **Cause.** Gateways store activations and retirements, and give them to servers that lack them. A restriction names hospitals, so only the servers stored it.
 
-**Fix.** `restrict` also signs the name's claim again, with the restriction's sequence and a flag. It names no hospital, so clients receive, store and forward it like an activation. A server
+**Fix.** `restrict` also signs the name's claim again, which then announces the restriction's sequence. It names no hospital, so clients receive, store and forward it like an activation. A server
 with that claim and without such a restriction serves the model to nobody, until it has copied the restriction or the vendor has repeated it. `model list` and `TwinferModelNotServed` say so, and
 `renew-records` fails, since it would give the former list a new sequence. Nothing is signed again and no record takes effect again, which is what broke the first attempt.
 
-The flag is the claim's unused version id. A new kind or field would make servers of 0.3.0 refuse each restriction during an upgrade.
+That number is in the claim's unused version id. A new kind or field would make servers of 0.3.0 refuse each restriction during an upgrade.
 
-**Cost.** A hospital sees when a model was last restricted. A server that has missed a restriction refuses the model for up to a round of replication, where it served the former list.
+**Regression.** An independent tester (a model) showed with `renewal_stops_surviving_pair` that a pair that had missed only a renewal refused every hospital. A renewal, or a list that only adds hospitals,
+now keeps the announced sequence. `AClaimSuspendsOnlyAServerWhoseRestrictionAdmitsAnExcludedHospital` shows it.
+
+**Cost.** A hospital sees when a model was last restricted. A server that has missed an exclusion refuses the model until it has copied it, where it served the former list. That includes a pair that survives alone.
 The answers to polls of a restricted name have one more record.
 
-**What no fix can cover.** The time until a gateway that has used the name reaches a restored server, and a name that no gateway uses. The restored servers and the hospital then have the same bytes as in a history without
+**What no fix can cover.** The time until a gateway that has used the name reaches a restored server, in which a renewal can also give the former list a higher sequence, and a name that no gateway uses. The restored servers and the hospital then have the same bytes as in a history without
 the change. They could only refuse after every start of all servers until the vendor answers, and a vendor runs no service. A restriction of 0.3.0 has no such claim until it is repeated or renewed.
 
 **The first attempt, 8b8e1dff, was undone.** A vendor's command stores each record that it has had confirmed in `CLUSTER_FILE.records/ORGANISATION/`. Every later command, also `model list`, compares those with a majority's listing,

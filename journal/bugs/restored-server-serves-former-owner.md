@@ -15,6 +15,13 @@ It decides wherever the cluster file lists no owner. So a rival gains nothing: o
 | Let the first stored activation override the assignment | A server that has only the new owner's restriction would return to the former owner |
 | Copy from the partner | One operator could then transfer a name on the other's servers |
 
+**Regressions.** An independent tester (a model) found two in the first form, a7f4bf11.
+
+| Script | Cause | Fix and test |
+|---|---|---|
+| `late_reload_returns_name_to_former_owner` | A server with an old cluster file recorded the former owner at the new owner's commit, which it had rejected | The commit must have a record of the listed owner that is in force. `AServerWithAnOldClusterFileAssignsNoNameToItsFormerOwner` |
+| `restored_server_reverts_to_reserved_owner` | A restored server got the new owner's records from its partner, and kept the backup's assignment | The number is at least the change's sequence, so a later record of the listed owner replaces it from any source. `ARestoredServerRecordsTheListedOwnerAtItsPartnersRecord` |
+
 **Left.** A transfer under 0.3.0 is recorded only by the owner's next change while the name is listed. An operator that restores its only server must list the name again. Meanwhile its partner
 enforces the new owner's restriction, and `infer` by name fails.
 

@@ -123,32 +123,48 @@ Result<std::array<model::ModelShare, 2>> prepare_shares(const PublishOptions& op
   return model::prepare_publication(options.model_path, model, target, options.needs_new_version, get_system_random());
 }
 
-// Publishes again each recorded version of which a party has lost its share, since accepted requests may need it.
-Status restore_lost_shares(const PublishOptions& options, const model::CompiledModel& model, VendorRuntime& runtime,
-                           const client::ModelListing& listing) {
-  for (const auto& entry : listing.versions) {
-    const ModelVersionId version_id = entry.first;
-    const client::VersionStatus& status = entry.second;
-    // A party none of whose servers has answered may still have its share.
-    const auto lacks_share = [&](size_t party_index) {
-      return status.server_counts[party_index] == 0 && listing.report.server_counts[party_index] > 0;
-    };
-    if (status.is_retired || !(lacks_share(0) || lacks_share(1)) ||
-        !(status.is_active || std::ranges::max(status.server_counts) > 0)) {
-      continue;
-    }
-    const auto prepare_version = [&] {
-      const auto lock = lock_publication_record(options);
-      return model::prepare_restoration(options.model_path, model, runtime.describe_target(listing), version_id);
-    };
-    TWINFER_ASSIGN_OR_RETURN(const auto shares, prepare_version());
-    if (!shares) {
-      continue;
-    }
+// Does nothing for a version that the publication record lacks, or does not allow this cluster to have.
+Status restore_version(const PublishOptions& options, const model::CompiledModel& model, VendorRuntime& runtime,
+                       const client::ModelListing& listing, ModelVersionId version_id) {
+  const auto prepare_version = [&] {
+    const auto lock = lock_publication_record(options);
+    return model::prepare_restoration(options.model_path, model, runtime.describe_target(listing), version_id);
+  };
+  TWINFER_ASSIGN_OR_RETURN(const auto shares, prepare_version());
+  if (shares) {
     if (const Result<client::ServerReport> upload = runtime.publish_version(*shares); !upload.is_ok()) {
       return add_context(upload.get_error(), fmt::format("cannot restore version {}", version_id.to_hex()));
     }
     fmt::print(stderr, "restored the lost share of version {}\n", version_id.to_hex());
+  }
+  return {};
+}
+
+// A party none of whose servers has answered may still have its share.
+bool has_lost_share(const client::ModelListing& listing, const client::VersionStatus& status) {
+  const auto lacks_share = [&](size_t party_index) {
+    return status.server_counts[party_index] == 0 && listing.report.server_counts[party_index] > 0;
+  };
+  return !status.is_retired && !status.is_retired_on_any_server && (lacks_share(0) || lacks_share(1)) &&
+         (status.is_active || std::ranges::max(status.server_counts) > 0);
+}
+
+// Publishes again each recorded version of which a party has lost its share, since accepted requests may need it. The
+// active one goes first, and only its failure fails the command.
+Status restore_lost_shares(const PublishOptions& options, const model::CompiledModel& model, VendorRuntime& runtime,
+                           const client::ModelListing& listing) {
+  for (const bool is_active : {true, false}) {
+    for (const auto& [version_id, status] : listing.versions) {
+      if (status.is_active != is_active || !has_lost_share(listing, status)) {
+        continue;
+      }
+      if (const Status outcome = restore_version(options, model, runtime, listing, version_id); !outcome.is_ok()) {
+        if (is_active) {
+          return outcome;
+        }
+        fmt::print(stderr, "warning: {}\n", outcome.get_error().message);
+      }
+    }
   }
   return {};
 }

@@ -114,6 +114,7 @@ ModelListing merge_inventories(const std::vector<ServerInventory>& inventories, 
       if (version_id.is_ok() && model::validate_model_name(version.model_name()).is_ok()) {
         VersionStatus& status = listing.versions[*version_id];
         status.model_name = version.model_name();
+        status.is_retired_on_any_server |= version.is_retired();
         status.needs_compilation |= version.needs_compilation();
         status.label_digest = std::max(status.label_digest, version.label_digest());
         ++status.server_counts[inventories[index].party_index];

@@ -24,6 +24,7 @@ struct VersionStatus {
   std::string model_name;
   bool is_active = false;
   bool is_retired = false;
+  bool is_retired_on_any_server = false;  // Also by a former owner, whose records the listing lacks.
   bool needs_compilation = false;
   std::string label_digest;               // Empty if no server reports it.
   std::array<size_t, 2> server_counts{};  // The servers that hold a share, by party.

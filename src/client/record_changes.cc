@@ -23,6 +23,23 @@ bool is_already_made(const RegisterValue& value, const model::LifecycleRecord& c
          record.hospital_names == change.hospital_names;
 }
 
+// A server that has missed only renewals and added hospitals admits no excluded one, and so may go on serving.
+model::LifecycleRecord plan_restriction_claim(const model::RecordSet& records,
+                                              const model::LifecycleRecord& restriction) {
+  const model::VerifiedRecord* previous = records.find_restriction(restriction.model_name);
+  uint64_t announced_sequence = restriction.sequence;
+  if (restriction.hospital_names.empty()) {
+    announced_sequence = 0;
+  } else if (previous != nullptr && !previous->hospital_names.empty() && !records.is_suspended(restriction.model_name) &&
+             std::ranges::includes(restriction.hospital_names, previous->hospital_names)) {
+    const auto claim = records.get_records().find(model::get_record_key({model::RecordKind::kClaim, restriction.model_name}));
+    const bool is_announced = claim != records.get_records().end() && !claim->second.signer.is_revoked &&
+                              claim->second.sequence == previous->sequence && claim->second.announces_restriction();
+    announced_sequence = is_announced ? claim->second.get_announced_sequence() : previous->sequence;
+  }
+  return model::create_restriction_claim(restriction, announced_sequence);
+}
+
 }  // namespace
 
 Result<uint64_t> get_next_sequence(const std::string& model_name, uint64_t max_sequence) {
@@ -78,7 +95,7 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
   TWINFER_ASSIGN_OR_RETURN(const uint64_t sequence, get_next_sequence(change.model_name, value.max_sequence));
   change.sequence = std::max(change.sequence, sequence);
   if (change.kind == model::RecordKind::kRestriction) {
-    return std::vector{change, model::create_restriction_claim(change)};
+    return std::vector{change, plan_restriction_claim(value.records, change)};
   }
   return std::vector{std::move(change)};
 }
@@ -133,7 +150,7 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
   if (const auto restriction =
           std::ranges::find(renewals, model::RecordKind::kRestriction, &model::LifecycleRecord::kind);
       restriction != renewals.end()) {
-    const model::LifecycleRecord claim = model::create_restriction_claim(*restriction);
+    const model::LifecycleRecord claim = plan_restriction_claim(value.records, *restriction);
     std::erase_if(renewals, [](const auto& renewal) { return renewal.kind == model::RecordKind::kClaim; });
     renewals.push_back(claim);
   }

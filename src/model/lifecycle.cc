@@ -1,5 +1,7 @@
 #include "model/lifecycle.h"
 
+#include <bit>
+
 #include "model/container.h"
 #include "model/digest.h"
 #include "model/manifest_codec.h"
@@ -36,9 +38,13 @@ wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const id
   return signed_record;
 }
 
-LifecycleRecord create_restriction_claim(const LifecycleRecord& restriction) {
+uint64_t LifecycleRecord::get_announced_sequence() const {
+  return kind == RecordKind::kClaim ? std::bit_cast<std::array<uint64_t, 2>>(version_id.bytes)[0] : 0;
+}
+
+LifecycleRecord create_restriction_claim(const LifecycleRecord& restriction, uint64_t announced_sequence) {
   return {RecordKind::kClaim, restriction.model_name, restriction.sequence,
-          restriction.hospital_names.empty() ? ModelVersionId() : ModelVersionId{{1}}};
+          std::bit_cast<ModelVersionId>(std::array<uint64_t, 2>{announced_sequence})};
 }
 
 Status validate_hospital_names(const std::set<std::string>& hospital_names) {

@@ -30,15 +30,17 @@ struct LifecycleRecord {
   RecordKind kind = RecordKind::kActivation;
   std::string model_name;
   uint64_t sequence = 0;
-  ModelVersionId version_id;             // Zero in a restriction. In a claim, the flag of announces_restriction().
+  ModelVersionId version_id;             // Zero in a restriction. In a claim, see get_announced_sequence().
   bool is_forced = false;                // Of a retirement: the shares are not retained for accepted requests.
   std::set<std::string> hospital_names;  // Of a restriction: organisations. Empty admits every hospital.
 
   bool has_version() const { return kind == RecordKind::kActivation || kind == RecordKind::kRetirement; }
   // Whether a later record of the same key can reverse it.
   bool is_replaceable() const { return kind == RecordKind::kActivation || kind == RecordKind::kRestriction; }
-  // Whether it is a claim that shows that the name has a restriction with at least its sequence.
-  bool announces_restriction() const { return kind == RecordKind::kClaim && version_id != ModelVersionId(); }
+  // Of a claim: the lowest sequence of a restriction that admits no hospital that the name's last one excludes. 0 if
+  // it announces none.
+  uint64_t get_announced_sequence() const;
+  bool announces_restriction() const { return get_announced_sequence() > 0; }
   bool operator==(const LifecycleRecord&) const = default;
 };
 
@@ -47,10 +49,10 @@ struct VerifiedRecord : LifecycleRecord {
   wire::SignedRecord signed_record;
 };
 
-// The claim that is committed with `restriction`, and announces it unless it admits all hospitals. It names none, so
-// hospitals may keep it, and show a restored server that it lacks the restriction. Release 0.3.0 refuses a record of
-// another kind or with another field, and ignores a claim's version id.
-LifecycleRecord create_restriction_claim(const LifecycleRecord& restriction);
+// The claim that is committed with `restriction`. It names no hospital, so hospitals may keep it, and show a restored
+// server that it lacks the restriction. Its version id holds `announced_sequence`, since release 0.3.0 refuses a record
+// of another kind or with another field.
+LifecycleRecord create_restriction_claim(const LifecycleRecord& restriction, uint64_t announced_sequence);
 
 // `scope` has a signature of its own, so that a release without scopes can read the record.
 wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const identity::Signer& signer,

@@ -275,7 +275,7 @@ bool RecordSet::lacks_announced_restriction(const std::string& model_name) const
     return false;
   }
   const auto restriction = records_.find(get_record_key({RecordKind::kRestriction, model_name}));
-  return restriction == records_.end() || restriction->second.sequence < claim->sequence;
+  return restriction == records_.end() || restriction->second.sequence < claim->get_announced_sequence();
 }
 
 bool RecordSet::excludes_hospitals(const std::string& model_name) const {

@@ -25,8 +25,8 @@ namespace twinfer::model {
 // A revoked record above this sequence supersedes nothing, since a stolen key could otherwise use up a name's numbers.
 inline constexpr uint64_t kMaxRevokedSequence = uint64_t{1} << 62;
 
-// A server records it when it commits a change of an owner that its cluster file assigns. Of those of one operator's
-// servers, the highest number applies.
+// A server records it at a change by an owner that its cluster file assigns. Of those of one operator's servers, the
+// highest number applies. The number is at least that change's sequence, up to kMaxRevokedSequence.
 struct NameAssignment {
   std::string owner;
   uint64_t number = 0;

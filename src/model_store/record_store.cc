@@ -35,6 +35,20 @@ wire::NameState describe_owner_file(const model::NameStates& names, const std::s
   return state;
 }
 
+// The one of `signed_records` with the highest sequence that is in force. Null if none is.
+const model::VerifiedRecord* find_latest_record(
+    const model::RecordSet& records, const google::protobuf::RepeatedPtrField<wire::SignedRecord>& signed_records) {
+  const model::VerifiedRecord* latest = nullptr;
+  for (const wire::SignedRecord& signed_record : signed_records) {
+    if (records.contains_record(signed_record)) {
+      const model::VerifiedRecord& record =
+          records.get_records().at(model::get_record_key(*model::parse_lifecycle_record(signed_record)));
+      latest = latest == nullptr || record.sequence > latest->sequence ? &record : latest;
+    }
+  }
+  return latest;
+}
+
 }  // namespace
 
 void RecordStore::add_loaded_records(const std::vector<wire::SignedRecord>& records, model::NameStates names) {
@@ -89,6 +103,7 @@ void RecordStore::adopt_record(const model::VerifiedRecord& record) {
     records.put_record(record);
     catalog_.set_records(std::move(records));
   }
+  record_assignment(record, /*is_commit=*/false);
   if (record.announces_restriction() && catalog_.get_records().is_suspended(record.model_name)) {
     spdlog::error("serving model {} to no hospital until its last restriction is copied, or its vendor repeats it",
                   record.model_name);
@@ -130,14 +145,16 @@ void RecordStore::save_owners() {
   }
 }
 
-bool RecordStore::record_assignment(const std::string& model_name) {
-  const std::optional<std::string> owner = verifier_.find_assigned_owner(model_name);
-  const model::NameAssignment previous = catalog_.get_records().get_assignment(model_name);
-  if (!owner || *owner == previous.owner || owner != catalog_.get_records().find_owner(model_name)) {
+bool RecordStore::record_assignment(const model::VerifiedRecord& record, bool is_commit) {
+  const std::string& owner = record.signer.identity.organisation;
+  const model::NameAssignment previous = catalog_.get_records().get_assignment(record.model_name);
+  const uint64_t sequence = std::min(record.sequence, model::kMaxRevokedSequence);
+  if (record.signer.is_revoked || owner == previous.owner || owner != verifier_.find_assigned_owner(record.model_name) ||
+      !(is_commit || (previous.number > 0 && sequence > previous.number))) {
     return false;
   }
   model::RecordSet records = catalog_.get_records();
-  records.set_assignment(model_name, {*owner, previous.number + 1});
+  records.set_assignment(record.model_name, {owner, std::max(previous.number + 1, sequence)});
   catalog_.set_records(std::move(records));
   save_owners();
   return true;
@@ -362,9 +379,10 @@ void RecordStore::commit_records(const wire::Proposal& proposal, Callback<void(S
       }
     }
   }
-  const Result<model::LifecycleRecord> ballot = model::parse_lifecycle_record(proposal.ballot());
-  queue_.enqueue_operation(keep_storage_failure, [this, ballot](auto& on_done) {
-    ballot.is_ok() && record_assignment(ballot->model_name) ? flush_changes(std::move(on_done)) : on_done(Status());
+  queue_.enqueue_operation(keep_storage_failure, [this, records = proposal.records()](auto& on_done) {
+    const model::VerifiedRecord* latest = find_latest_record(catalog_.get_records(), records);
+    latest != nullptr && record_assignment(*latest, /*is_commit=*/true) ? flush_changes(std::move(on_done))
+                                                                        : on_done(Status());
     return Status();
   });
   queue_.enqueue_operation(std::move(on_done), [failure](Callback<void(Status)>& on_done) {

@@ -50,8 +50,10 @@ class RecordStore {
   Status copy_rejected_record(const wire::SignedRecord& signed_record);
   // Removes the rejected record with `key` from `records`, and its file at the next flush_changes().
   void discard_rejected_record(model::RecordSet& records, const std::string& key);
-  // After a commit for `model_name`. Returns whether the cluster file's assignment of that name is new.
-  bool record_assignment(const std::string& model_name);
+  // Records the signer of `record` as the name's owner, if the cluster file assigns it. Unless `is_commit`, the record
+  // may be a former owner's that an outdated cluster file accepts, so it must be later than a recorded assignment.
+  // Returns whether the assignment is new.
+  bool record_assignment(const model::VerifiedRecord& record, bool is_commit);
   // Adds each changed owner file to `unsaved_files_`.
   void save_owners();
   // Removes the files of deleted versions and discarded records, and then writes `unsaved_files_`. Runs inside an
