@@ -30,9 +30,11 @@ model::LifecycleRecord plan_restriction_claim(const model::RecordSet& records,
   uint64_t announced_sequence = restriction.sequence;
   if (restriction.hospital_names.empty()) {
     announced_sequence = 0;
-  } else if (previous != nullptr && !previous->hospital_names.empty() && !records.is_suspended(restriction.model_name) &&
+  } else if (previous != nullptr && !previous->hospital_names.empty() &&
+             !records.is_suspended(restriction.model_name) &&
              std::ranges::includes(restriction.hospital_names, previous->hospital_names)) {
-    const auto claim = records.get_records().find(model::get_record_key({model::RecordKind::kClaim, restriction.model_name}));
+    const auto claim =
+        records.get_records().find(model::get_record_key({model::RecordKind::kClaim, restriction.model_name}));
     const bool is_announced = claim != records.get_records().end() && !claim->second.signer.is_revoked &&
                               claim->second.sequence == previous->sequence && claim->second.announces_restriction();
     announced_sequence = is_announced ? claim->second.get_announced_sequence() : previous->sequence;

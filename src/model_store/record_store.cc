@@ -149,7 +149,8 @@ bool RecordStore::record_assignment(const model::VerifiedRecord& record, bool is
   const std::string& owner = record.signer.identity.organisation;
   const model::NameAssignment previous = catalog_.get_records().get_assignment(record.model_name);
   const uint64_t sequence = std::min(record.sequence, model::kMaxRevokedSequence);
-  if (record.signer.is_revoked || owner == previous.owner || owner != verifier_.find_assigned_owner(record.model_name) ||
+  if (record.signer.is_revoked || owner == previous.owner ||
+      owner != verifier_.find_assigned_owner(record.model_name) ||
       !(is_commit || (previous.number > 0 && sequence > previous.number))) {
     return false;
   }
@@ -381,8 +382,8 @@ void RecordStore::commit_records(const wire::Proposal& proposal, Callback<void(S
   }
   queue_.enqueue_operation(keep_storage_failure, [this, records = proposal.records()](auto& on_done) {
     const model::VerifiedRecord* latest = find_latest_record(catalog_.get_records(), records);
-    latest != nullptr && record_assignment(*latest, /*is_commit=*/true) ? flush_changes(std::move(on_done))
-                                                                        : on_done(Status());
+    latest != nullptr&& record_assignment(*latest, /*is_commit=*/true) ? flush_changes(std::move(on_done))
+                                                                       : on_done(Status());
     return Status();
   });
   queue_.enqueue_operation(std::move(on_done), [failure](Callback<void(Status)>& on_done) {
