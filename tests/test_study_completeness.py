@@ -60,7 +60,7 @@ class ScriptedPacs:
         yield from ((0xFF00, scan) for scan in scans)
 
     def handle_move(self, event):
-        self.moved_uids.append(event.identifier.SOPInstanceUID)
+        self.moved_uids.append(event.identifier.get(LEVEL_UIDS[event.identifier.QueryRetrieveLevel]))
         yield "127.0.0.1", 1
         yield 0
 
@@ -187,6 +187,30 @@ def test_instance_may_follow_its_move_and_come_from_another_title(run_pacs_study
     thread.join()
     assert (result.returncode, [row["status"] for row in result.rows]) == (0, ["succeeded"] * 2), result.stderr
     assert statuses == [OUT_OF_RESOURCES, SUCCESS] * 2
+
+
+def test_queued_transfers_of_a_counted_series_are_not_refused(run_pacs_study):
+    """Without the PACS's counts, the study moves the whole series first. This PACS would stop at a refusal."""
+    uids = {"StudyInstanceUID": "2.25.10001", "SeriesInstanceUID": "2.25.20002"}
+    pacs, port = ScriptedPacs([create_scan(index, StudyDate=DATE, **uids) for index in range(2)]), reserve_port()
+    statuses = []
+
+    def store_instances():
+        entity = pynetdicom.AE("STORAGE_NODE")
+        entity.add_requested_context(pacs.scans[0].SOPClassUID, pacs.scans[0].file_meta.TransferSyntaxUID)
+        wait_until(lambda: len(pacs.moved_uids) == 2)
+        association = request_association(entity, port, ae_title="TWINFER_STUDY")
+        first_scan, second_scan = sorted(pacs.scans, key=lambda scan: scan.SOPInstanceUID != pacs.moved_uids[1])
+        statuses.extend(association.send_c_store(scan).Status for scan in (second_scan, first_scan, first_scan))
+        wait_until(lambda: len(pacs.moved_uids) == 3)
+        association.send_c_store(second_scan)
+        association.release()
+
+    (thread := threading.Thread(target=store_instances)).start()
+    result = run_pacs_study(pacs, "--study-dates", DATE, "--move-address", f"127.0.0.1:{port}")
+    thread.join()
+    assert (result.returncode, [row["status"] for row in result.rows]) == (0, ["succeeded"] * 2), result.stderr
+    assert statuses == [SUCCESS] * 3
 
 
 def test_minimal_result_has_the_scores_without_the_maps(gateway):

@@ -22,7 +22,7 @@ The listed images still get their rows.
 A reviewer of the known issues (a model) noted that last case. Of four images of a series, three got rows, with exit code 0.
 
 - A listing of several images that is the largest so far, and has no count, is compared with a retrieval of its whole series, to which no limit for queries applies. The cost is a second transfer of such series.
-  An asynchronous C-MOVE gives no count, and its late instances are refused. A repeated instance is no longer an error.
+  An asynchronous C-MOVE gives no count, and its late instances are acknowledged and discarded, since a refusal may stop the PACS's queue. A repeated instance is no longer an error.
 - A day whose parts have more studies than its answer now shows the limit, which the series' listings are then checked against.
 - A refused query for a study's count no longer fails its listing. That query had broken the script `refused_day_is_not_split`, whose PACS answers only queries with a Study Time.
 

@@ -92,7 +92,7 @@ Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
 Result<size_t> PacsRetriever::count_series_instances(const std::string& study_uid, const std::string& series_uid) {
   std::unique_lock lock(mutex_);
   instance_count_ = 0;
-  requested_uid_ = series_uid;
+  counted_series_uids_.push_front(series_uid);
   lock.unlock();
   const Result<Uint16> status =
       send_retrieval("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, series_uid}});
@@ -114,24 +114,22 @@ Result<Uint16> PacsRetriever::send_retrieval(const char* level, const gateway::Q
 // Two instances are an error, so further ones need no memory.
 bool PacsRetriever::add_instance(Result<std::string> file) {
   const std::scoped_lock lock(mutex_);
-  if (instance_count_ && file.is_ok() && file->find(requested_uid_) != std::string::npos) {
+  // Only a decoder process parses the file, and checks the UID again.
+  const auto has_uid = [&](const std::string& uid) { return file.is_ok() && file->find(uid) != std::string::npos; };
+  if (instance_count_ && has_uid(counted_series_uids_.front())) {
     ++*instance_count_;
     return true;
   }
-  if (!instances_ || instances_->size() >= 2) {
-    return false;
+  // A late instance of an earlier C-MOVE is not this one's. A PACS that queues its transfers may stop at a refusal.
+  if (!instances_ || instances_->size() >= 2 || (options_.move_address && file.is_ok() && !has_uid(requested_uid_))) {
+    return options_.move_address && std::ranges::any_of(counted_series_uids_, has_uid);
   }
-  // A late instance of an earlier C-MOVE is not this one's. Only a decoder process parses it, and checks the UID again.
-  if (options_.move_address && file.is_ok() && file->find(requested_uid_) == std::string::npos) {
-    return false;
+  const bool is_repeated = options_.move_address && file.is_ok() && !instances_->empty() &&
+                           instances_->front().is_ok() && *instances_->front() == *file;
+  if (!is_repeated) {
+    instances_->push_back(std::move(file));
+    instance_arrival_.notify_one();
   }
-  // A PACS that queues its transfers may repeat one, or still send the instances of count_series_instances().
-  if (options_.move_address && file.is_ok() && !instances_->empty() && instances_->front().is_ok() &&
-      *instances_->front() == *file) {
-    return true;
-  }
-  instances_->push_back(std::move(file));
-  instance_arrival_.notify_one();
   return true;
 }
 

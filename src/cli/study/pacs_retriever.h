@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 
 #include "cli/study/pacs_search.h"
 #include "gateway/dicom/listener.h"
@@ -44,7 +45,7 @@ class PacsRetriever final : gateway::InstanceReceiver {
   gateway::Receipt create_receipt() override { return {}; }
   // Returns the final status.
   Result<Uint16> send_retrieval(const char* level, const gateway::QueryKeys& keys);
-  // Returns whether a retrieval awaits it.
+  // Returns whether the study has requested it.
   bool add_instance(Result<std::string> file);
 
   const RetrievalOptions options_;
@@ -57,6 +58,7 @@ class PacsRetriever final : gateway::InstanceReceiver {
   std::string requested_uid_;                                  // Of the last retrieval.
   std::optional<std::vector<Result<std::string>>> instances_;  // During a retrieval.
   std::optional<size_t> instance_count_;                       // During count_series_instances().
+  std::deque<std::string> counted_series_uids_;                // The last one is first.
 
   gateway::AccessLog access_log_{{}};
   prometheus::Registry metrics_;
