@@ -1,0 +1,1 @@
+"""What a record implies, for the rules."""

@@ -1,0 +1,1 @@
+"""The nodes, links, databases and peers of a run."""

@@ -1,0 +1,1 @@
+"""The clients, the vendor and the faults of a run."""

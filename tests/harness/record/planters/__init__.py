@@ -1,0 +1,1 @@
+"""Each planter breaks one promise in a record, to test the rules."""

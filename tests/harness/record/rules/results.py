@@ -1,0 +1,139 @@
+"""Each result equals the reference, has an allowed version and never changes."""
+
+import struct
+
+from harness.record.checker.expectations import compute_findings
+from harness.record.checker.history import History
+from harness.record.checker.limits import EXCHANGE_DELAY_S, INFINITY, SWITCH_DELAY_S
+from harness.record.checker.model_changes import get_retirement, is_excluded, list_allowed_versions
+
+
+def check_results(history: History) -> None:
+    for request in history.requests.values():
+        if not request["sources"]:
+            history.add_violation(
+                "B3 G5",
+                "a request has no submission",
+                f"{request['id']} of story {request['story']}",
+                request["accepted_s"],
+            )
+        outcomes: set[tuple[str, str | None]] = set()
+        end_view_s = INFINITY
+        for exchange, view in request["views"]:
+            # A success that was pending in the backup is evaluated again, and a failure is not.
+            is_repeated = history.is_restored(request["story"], request["accepted_s"], end_view_s) and any(
+                end_view_s - EXCHANGE_DELAY_S < event["time_s"] < exchange["time_s"]
+                for event in history.events["restore"]
+            )
+            if (
+                view["status"] == "pending"
+                and exchange["start_s"] > end_view_s
+                and exchange["operation"] not in ("cancel", "erase")
+                and (not is_repeated or any(status == "failed" for status, _ in outcomes))
+            ):
+                history.add_violation(
+                    "G6",
+                    "an ended request is pending again",
+                    request["id"],
+                    exchange["start_s"],
+                    exchange["time_s"],
+                )
+            if view["status"] != "pending":
+                end_view_s = min(end_view_s, exchange["time_s"])
+                # Only a search or a command describes a success that answers 410.
+                is_lost_success = (
+                    view["status"] == "failed"
+                    and is_repeated
+                    and "report" in view
+                    and (request["loss_answers"] or history.get_erasure_start_s(request) < INFINITY)
+                )
+                if not is_lost_success:
+                    outcomes.add(
+                        (view["status"], None if request["is_restored"] else view.get("error") or view.get("cause"))
+                    )
+            if (view["model_version"], view["model"]) != (request["version"], request["model"]):
+                history.add_violation("B4 G6", "a request's version changes", request["id"], exchange["time_s"])
+            if "is_out_of_range" in view:
+                history.counts["results checked"] += 1
+                if not any(history.is_exact(view, request["version"], seed) for seed in request["seeds"]):
+                    history.add_violation(
+                        "B1 C1 G1 G23",
+                        "a result differs from the reference",
+                        request["id"],
+                        request["accepted_s"],
+                        exchange["time_s"],
+                    )
+                elif not view["is_out_of_range"] and view["findings"] != compute_findings(
+                    request["model"], view["scores"]
+                ):
+                    history.add_violation("V18 L3", "findings contradict the thresholds", request["id"])
+                if (
+                    abs(request["end_s"] - request["accepted_s"] - view["latency_s"]) > 0.002
+                    and not request["is_restored"]
+                ):
+                    history.add_violation("S23", "the stages do not add up to latency_s", request["id"])
+        if len(outcomes) > 1:
+            history.add_violation(
+                "G6", "an outcome changes", f"{request['id']}: {outcomes}", request["accepted_s"], end_view_s
+            )
+    for exchange in history.events["exchange"]:
+        if exchange["status"] == 200 and "outputs" in exchange["body"]:
+            body, history.counts["results checked"] = exchange["body"], history.counts["results checked"] + 1
+            expected = history.references.get(body["model_version"], {}).get(
+                exchange["scan"]["pixel_seed"], {"scores": {"": INFINITY}}
+            )
+            scores = [
+                struct.unpack("f", struct.pack("f", value))[0]
+                for value in (body["outputs"][0]["data"] if body["outputs"] else [])
+            ]
+            if scores != [
+                struct.unpack("f", struct.pack("f", value))[0] for value in (expected["scores"] or {}).values()
+            ]:
+                history.add_violation(
+                    "B1 G13",
+                    "a V2 result differs from the reference",
+                    f"story {exchange['story']}",
+                    exchange["start_s"],
+                    exchange["time_s"],
+                )
+
+
+def check_versions(history: History) -> None:
+    for request in history.requests.values():
+        start_s = min([item["start_s"] for item in request["sources"]], default=request["accepted_s"])
+        pinned_version = request["sources"] and request["sources"][0].get("scan", {}).get("version")
+        if request["version"] not in (
+            {pinned_version}
+            if pinned_version
+            else list_allowed_versions(history, request["model"], start_s, request["accepted_s"])
+        ):
+            history.add_violation(
+                "B4 C3 G7 V11 O49",
+                "a request has a replaced version",
+                f"{request['id']} of story {request['story']}",
+                start_s - 2,
+                request["accepted_s"],
+            )
+        elif get_retirement(history, request["version"])[1] + SWITCH_DELAY_S < start_s:
+            delay_s = start_s - get_retirement(history, request["version"])[1]
+            history.add_violation(
+                "V13 O51",
+                "a new request gets a retired version",
+                f"{request['id']} of story {request['story']}, {delay_s:.1f} s after the retirement",
+                start_s - 2,
+                request["accepted_s"],
+            )
+        if is_excluded(history, request["model"], request["hospital"], start_s, request["accepted_s"]):
+            history.add_violation(
+                "V15",
+                "a gateway accepts an excluded hospital's scan",
+                f"{request['id']} of story {request['story']}",
+                start_s - 2,
+                request["accepted_s"],
+            )
+        if request.get("status") == "succeeded" and is_excluded(
+            history, request["model"], request["hospital"], start_s, request["end_s"]
+        ):
+            history.add_violation(
+                "C54 V15", "an excluded hospital gets a result", request["id"], start_s - 2, request["end_s"]
+            )
