@@ -25,6 +25,9 @@ constexpr Duration kMaxQueueDelay = 10ms;
 constexpr Duration kMinBurstDuration = 10ms;
 // A reduction goes to this fraction of the delivery rate, so that the queue drains. Losses at most halve the rate.
 constexpr double kDrainFraction = 0.9;
+// If the sender's own queue is long, that lowers the round trip to this fraction within this time.
+constexpr double kDrainedRoundTripFraction = 0.75;
+constexpr Duration kDrainTimeout = 3s;
 constexpr double kMinRateFraction = 1.0 / 32;
 // At time t after a reduction, the rate has grown by the factor exp((t / recovery time)^2).
 constexpr double kRecoveryTimeS = 10;
@@ -50,6 +53,17 @@ double RateController::get_peak_rate(size_t sample_count) const {
   return peak_rate;
 }
 
+void RateController::check_drain(TimePoint now, Duration round_trip) {
+  route_round_trip_ = std::min(route_round_trip_, round_trip);
+  if (drain_ && to_seconds(round_trip) < kDrainedRoundTripFraction * to_seconds(drain_->initial_round_trip)) {
+    drain_.reset();
+  } else if (drain_ && now - drain_->start_time > kDrainTimeout) {
+    route_round_trip_ = round_trip;
+    reduced_bytes_per_s_ = max_bytes_per_s_;
+    drain_.reset();
+  }
+}
+
 bool RateController::is_queue_long(double unacknowledged_bytes, Duration round_trip) const {
   if (unacknowledged_bytes <= bytes_per_s_ * to_seconds(kMinBurstDuration) || deliveries_.size() < kDeliveryRateCount) {
     return false;
@@ -61,7 +75,9 @@ bool RateController::is_queue_long(double unacknowledged_bytes, Duration round_t
 }
 
 void RateController::add_sample(TimePoint now, const PathCounters& increase, size_t unacknowledged_bytes,
-                                Duration round_trip) {
+                                Duration round_trip, Duration min_round_trip) {
+  check_drain(now, round_trip);
+  const Duration idle_round_trip = std::max(min_round_trip, route_round_trip_);
   const TimePoint begin_time = std::exchange(sample_time_, now);
   const uint32_t lost_count = increase.retransmitted_segment_count;
   const bool is_lossy =
@@ -72,12 +88,12 @@ void RateController::add_sample(TimePoint now, const PathCounters& increase, siz
     deliveries_.resize(std::min(deliveries_.size(), kDeliveryRateCount));
   }
   // Earlier retransmissions belong to the rate before the reduction.
-  if (is_lossy && begin_time >= reduction_time_ + round_trip) {
+  if (is_lossy && begin_time >= reduction_time_ + idle_round_trip) {
     lossy_sample_times_.push_back(now);
   }
-  std::erase_if(lossy_sample_times_, [&](TimePoint time) { return time < now - round_trip - kHistoryDuration; });
+  std::erase_if(lossy_sample_times_, [&](TimePoint time) { return time < now - idle_round_trip - kHistoryDuration; });
   if (has_traffic) {
-    const bool is_long = is_queue_long(static_cast<double>(unacknowledged_bytes), round_trip);
+    const bool is_long = is_queue_long(static_cast<double>(unacknowledged_bytes), idle_round_trip);
     long_queue_sample_count_ = is_long ? long_queue_sample_count_ + 1 : 0;
   }
   const bool has_long_queue = long_queue_sample_count_ > kSustainedSampleCount;
@@ -88,6 +104,7 @@ void RateController::add_sample(TimePoint now, const PathCounters& increase, siz
     reduced_bytes_per_s_ = std::max({kDrainFraction * std::min(delivery_rate, bytes_per_s_),
                                      has_long_queue ? 0 : bytes_per_s_ / 2, kMinRateFraction * max_bytes_per_s_});
     reduction_time_ = now;
+    drain_ = has_long_queue ? std::optional(drain_.value_or(Drain{now, round_trip})) : std::nullopt;
     lossy_sample_times_.clear();
     long_queue_sample_count_ = 0;
   }

@@ -36,7 +36,8 @@ struct PathModel {
            .retransmitted_segment_count = static_cast<uint32_t>((lost_bytes + dropped_bytes) / 1500),
            .sent_bytes = static_cast<int64_t>(sent_bytes),
            .delivered_bytes = static_cast<int64_t>(delivered_bytes)},
-          static_cast<size_t>(queued_bytes + delivered_bytes * to_seconds(round_trip) / to_seconds(kInterval)), 30ms);
+          static_cast<size_t>(queued_bytes + delivered_bytes * to_seconds(round_trip) / to_seconds(kInterval)),
+          round_trip + from_seconds(queued_bytes / (std::max(rate_fraction, 0.01) * kConfiguredBytesPerS)), 30ms);
     }
     return total_bytes / to_seconds(duration) / kConfiguredBytesPerS;
   }
@@ -125,6 +126,22 @@ TEST(RateControllerTest, IgnoresALongerRoundTrip) {
   for (const double load_fraction : {0.05, 1.0}) {
     PathModel path{.load_fraction = load_fraction, .round_trip = 150ms};
     EXPECT_NEAR(path.run_for(60s), load_fraction, 1e-9);
+  }
+}
+
+// As with scans, the sender's bursts are too short to sustain its rate.
+TEST(RateControllerTest, RestoresTheRateAfterAChangeToALongerRoundTrip) {
+  RateController controller(kConfiguredBytesPerS, TimePoint());
+  constexpr Duration kInterval = 25ms;
+  for (Duration time = kInterval; time < 60s; time += kInterval) {
+    const Duration round_trip = time < 10s ? 30ms : 100ms;
+    const double bytes_per_s = std::min(0.2 * kConfiguredBytesPerS, 0.8 * controller.get_bytes_per_s());
+    const auto byte_count = static_cast<int64_t>(bytes_per_s * to_seconds(kInterval));
+    controller.add_sample(TimePoint() + time, {.sent_bytes = byte_count, .delivered_bytes = byte_count},
+                          static_cast<size_t>(bytes_per_s * to_seconds(round_trip)), round_trip, 30ms);
+    if (time < 10s || time > 14s) {
+      ASSERT_EQ(controller.get_bytes_per_s(), kConfiguredBytesPerS) << to_seconds(time);
+    }
   }
 }
 

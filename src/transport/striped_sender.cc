@@ -271,7 +271,8 @@ StripedSender::Statistics StripedSender::update_paths(Duration keep_alive_interv
   }
   // The first connection has the most samples that are not delayed acknowledgements.
   const PathState& first_state = paths_.front().state;
-  rate_controller_.add_sample(now, statistics_.increase, unacknowledged_bytes, first_state.min_round_trip);
+  rate_controller_.add_sample(now, statistics_.increase, unacknowledged_bytes, first_state.round_trip,
+                              first_state.min_round_trip);
   update_loss(statistics_.increase);
   statistics_.round_trip = first_state.round_trip;
   statistics_.pacing_bytes_per_s = rate_controller_.get_bytes_per_s();
