@@ -87,11 +87,16 @@ def test_no_scan_waits_for_the_printing_of_a_mask(twinfer_binary, start_cluster,
     assert [json.loads(line)["status"] for line in lines] == ["succeeded"] * 3
 
 
-def count_established_connections(process_id):
-    socket_names = set()
+def list_open_files(process_id):
+    names = set()
     for path in Path(f"/proc/{process_id}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
-            socket_names.add(str(path.readlink()))
+            names.add(str(path.readlink()))
+    return names
+
+
+def count_established_connections(process_id):
+    socket_names = list_open_files(process_id)
     rows = map(str.split, Path(f"/proc/{process_id}/net/tcp").read_text().splitlines()[1:])
     return sum(row[3] == "01" and f"socket:[{row[9]}]" in socket_names for row in rows)
 
@@ -132,6 +137,29 @@ def test_no_scan_waits_behind_a_backlog_of_unprinted_masks(
     expected_lines = run_twinfer("reference", model, *scans, "--json").stdout.splitlines()
     for line, expected_line in zip(lines, expected_lines, strict=True):
         assert select_keys(json.loads(line)) == select_keys(json.loads(expected_line))
+
+
+def test_results_that_await_their_overlay_leave_the_memory(
+    twinfer_binary, start_cluster, write_model, tmp_path, monkeypatch
+):
+    """No overlay is finished before the temporary file exists."""
+    scans = [tmp_path / f"{index}.png" for index in range(20)]
+    for scan in scans:
+        Image.fromarray(draw_scan()).save(scan)
+    monkeypatch.setenv("EXP_STALL_FILE", str(stall_file := tmp_path / "stall"))
+    stall_file.touch()
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(write_model("masks", SEED))
+        command = ["env", f"LD_PRELOAD={twinfer_binary.parent}/libexp_counter_shim.so", twinfer_binary, "infer", *scans]
+        command += ["--cluster", cluster.file, "--model", "segmentation", "--deadline-s=120"]
+        with subprocess.Popen(
+            [*command, "--overlay-directory", tmp_path / "out"], stdout=subprocess.DEVNULL
+        ) as process:
+            try:
+                wait_until(lambda: any("twinfer-results-" in name for name in list_open_files(process.pid)), 120)
+            finally:
+                stall_file.unlink()
+    assert (process.returncode, len(list((tmp_path / "out").iterdir()))) == (0, 20)
 
 
 def test_thread_that_submits_scans_computes_no_mask(twinfer_binary, start_cluster, write_model, tmp_path):

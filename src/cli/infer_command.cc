@@ -119,7 +119,7 @@ class InferRun {
   struct ScanResult {
     nlohmann::ordered_json fields = nlohmann::ordered_json::object();  // With `success`, only those of its overlay.
     std::shared_ptr<client::Response> success;
-    std::shared_ptr<ResultBacklog::Entry> logits;  // Those of `success`, once the scan is finished.
+    std::shared_ptr<ResultBacklog::Entry> logits;  // Those of `success`.
     Duration latency{};
   };
 
@@ -236,6 +236,7 @@ class InferRun {
             outage_ = response.result.get_error();
           }
           if (response.result.is_ok()) {
+            result.logits = backlog_.add_logits(std::move(response.result->logits_fixed_point));
             result.success = std::make_shared<client::Response>(std::move(response));
           }
           if (options_.overlay_directory.empty() || result.success == nullptr) {
@@ -267,14 +268,16 @@ class InferRun {
     ++pending_overlay_count_;
     start_scans();
     const std::shared_ptr<const client::Response> response = result.success;
+    const std::shared_ptr<ResultBacklog::Entry> entry = result.logits;
     run_in_background(
         overlay_workers_, index, loop_,
-        [this, index, checksum, response]() -> Status {
+        [this, index, checksum, response, entry]() -> Status {
+          TWINFER_ASSIGN_OR_RETURN(std::vector<int64_t> logits, backlog_.read_logits(*entry));
           const gateway::RequestRecord record = {.id = response->request_id,
                                                  .version = version_,
                                                  .input_checksum = checksum,
                                                  .state = gateway::RequestState::kSucceeded,
-                                                 .logits_fixed_point = response->result->logits_fixed_point,
+                                                 .logits_fixed_point = std::move(logits),
                                                  .is_out_of_range = response->result->is_out_of_range};
           TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scans_[index], imaging::kMaxFileByteCount));
           TWINFER_ASSIGN_OR_RETURN(const std::string picture,
@@ -304,9 +307,6 @@ class InferRun {
     // An earlier run's overlay of that name may show another patient.
     if (std::error_code ignored; result.fields.contains("error") && !overlay_paths_.empty()) {
       std::filesystem::remove(overlay_paths_[index], ignored);
-    }
-    if (result.success) {
-      result.logits = backlog_.add_logits(std::move(result.success->result->logits_fixed_point));
     }
     unprinted_results_.emplace(index, std::move(result));
     while (auto next_result = unprinted_results_.extract(printed_count_)) {

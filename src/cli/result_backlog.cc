@@ -84,24 +84,35 @@ void ResultBacklog::spill_entry(Entry& entry) {
   }
 }
 
+Result<std::vector<int64_t>> ResultBacklog::read_spilled_logits(const Entry& entry) const {
+  std::vector<int64_t> logits(entry.logit_count);
+  const size_t byte_count = logits.size() * sizeof(int64_t);
+  const uint64_t byte_offset = entry.byte_offset.value_or(0);
+  const bool is_read = pread(descriptor_, logits.data(), byte_count, static_cast<off_t>(byte_offset)) ==
+                       static_cast<ssize_t>(byte_count);
+  apply_key_stream(byte_offset, logits);
+  if (!is_read || digest_logits(logits) != entry.digest) {
+    return make_error(ErrorCode::kIoFailure, "the result's temporary file in {} is unreadable or corrupt",
+                      temporary_directory_.string());
+  }
+  return logits;
+}
+
+Result<std::vector<int64_t>> ResultBacklog::read_logits(Entry& entry) const {
+  const std::lock_guard lock(entry.mutex);
+  return entry.byte_offset ? read_spilled_logits(entry) : entry.logits;
+}
+
 Result<std::vector<int64_t>> ResultBacklog::take_logits(Entry& entry) {
   const std::lock_guard lock(entry.mutex);
   --entry_count_;
   if (!entry.byte_offset) {
     return std::exchange(entry.logits, {});
   }
-  std::vector<int64_t> logits(entry.logit_count);
-  const size_t byte_count = logits.size() * sizeof(int64_t);
-  const auto byte_offset = static_cast<off_t>(*entry.byte_offset);
-  const bool is_read = pread(descriptor_, logits.data(), byte_count, byte_offset) == static_cast<ssize_t>(byte_count);
+  Result<std::vector<int64_t>> logits = read_spilled_logits(entry);
   // Without holes, the file only takes more space.
-  fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, byte_offset,
-            static_cast<off_t>(ring::divide_rounding_up(byte_count, kSpillBlockBytes) * kSpillBlockBytes));
-  apply_key_stream(*entry.byte_offset, logits);
-  if (!is_read || digest_logits(logits) != entry.digest) {
-    return make_error(ErrorCode::kIoFailure, "the result's temporary file in {} is unreadable or corrupt",
-                      temporary_directory_.string());
-  }
+  fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(*entry.byte_offset),
+            static_cast<off_t>(ring::divide_rounding_up(entry.logit_count, kSpillBlockWordCount) * kSpillBlockBytes));
   return logits;
 }
 

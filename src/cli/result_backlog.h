@@ -28,11 +28,13 @@ class ResultBacklog {
 
   // Its time depends neither on `logits` nor on the backlog's length.
   std::shared_ptr<Entry> add_logits(std::vector<int64_t> logits);
-  // Called once for each entry.
+  Result<std::vector<int64_t>> read_logits(Entry& entry) const;
+  // Called once for each entry, after any read_logits().
   Result<std::vector<int64_t>> take_logits(Entry& entry);
 
  private:
   void spill_entry(Entry& entry);
+  Result<std::vector<int64_t>> read_spilled_logits(const Entry& entry) const;
   // Encrypts or decrypts the words at `byte_offset` of the file.
   void apply_key_stream(uint64_t byte_offset, std::span<int64_t> words) const;
 

@@ -34,6 +34,7 @@ class ResultBacklogTest : public ::testing::Test {
 
   void expect_all_logits() {
     for (size_t index = 0; index < kResultCount; ++index) {
+      EXPECT_EQ(*backlog_.read_logits(*entries_[index]), create_logits(index));
       const Result<std::vector<int64_t>> logits = backlog_.take_logits(*entries_[index]);
       ASSERT_TRUE(logits.is_ok());
       EXPECT_EQ(*logits, create_logits(index));
