@@ -6,8 +6,11 @@
 
 **Cause.** A version without a plan counted as 0 bytes in the memory check of an upload.
 
-**Fix.** An upload or copy is checked and stored only once every stored version has its plan.
+**Fix.** An upload or copy is checked and stored only once every stored version has its plan. An active version is stored at once, checked again then, and deleted if it does not fit.
 
-**Cost.** After a restart, a publication or a missed share waits for the plans of all inactive versions. Stored active versions serve meanwhile.
+**What failed.** At first an active version waited too. An independent tester of that fix (a model) showed with `upload_waits_for_retired_plans` that a lost share then returned after 32 to 40 s instead of 1.2 s.
 
-**Test.** `ShareStoreTest.MemoryCheckAfterAStartCountsTheVersionsThatHadNoPlan`, which fails without the fix, and the script.
+**Cost.** After a restart, a publication waits for the plans of all inactive versions. An active version that does not fit can stop its pair's other models until those plans are complete,
+and it stays if the server is restarted again before that.
+
+**Tests.** `ShareStoreTest`, whose first test fails without the fix, and both scripts.

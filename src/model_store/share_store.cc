@@ -52,6 +52,7 @@ void ShareStore::plan_next_version() {
   };
   const auto next = std::ranges::min_element(catalog_.get_versions(), {}, get_rank);
   if (next == catalog_.get_versions().end() || next->second->is_planned) {
+    std::ranges::for_each(std::exchange(provisional_ids_, {}), std::bind_front(&ShareStore::recheck_version, this));
     std::ranges::for_each(std::exchange(pending_uploads_, {}), [](Task& finish) { finish(); });
     schedule_scrub();
     return;
@@ -83,12 +84,44 @@ void ShareStore::finish_planning(ModelVersionId version_id, Result<std::shared_p
   plan_next_version();
 }
 
+void ShareStore::recheck_version(ModelVersionId version_id) {
+  queue_.enqueue_operation(
+      [](const Status& /*status*/) {},
+      [this, version_id](auto& /*on_done*/) {
+        StoredModels models = list_other_versions(version_id);
+        models.push_back(catalog_.find_version(version_id));
+        if (const Status status = models.back() == nullptr ? Status() : limits_.check_model(models); !status.is_ok()) {
+          log_unserved_share(get_share_name(version_id), status.get_error());
+          share_byte_counts_.erase(version_id);
+          loaded_models_.erase(version_id);
+          catalog_.remove_version(version_id);
+          queue_.run_on_disk([version_id](ModelDisk& disk) { return disk.remove_file(get_share_name(version_id)); },
+                             [](const Status& /*removal*/) {});
+        }
+        return Status();
+      });
+}
+
+StoredModels ShareStore::list_other_versions(ModelVersionId version_id) const {
+  StoredModels models;
+  for (const auto& [stored_id, model] : catalog_.get_versions()) {
+    if (stored_id != version_id) {
+      models.push_back(model);
+    }
+  }
+  return models;
+}
+
+bool ShareStore::has_activation(ModelVersionId version_id) const {
+  return std::ranges::any_of(catalog_.get_records().get_records(), [&](const auto& entry) {
+    return entry.second.kind == model::RecordKind::kActivation && entry.second.version_id == version_id;
+  });
+}
+
 template <typename T>
 Callback<void(Result<T>)> ShareStore::pace_completion(ModelVersionId version_id, size_t byte_count,
                                                       Callback<void(Result<T>)> on_done) {
-  const bool is_activated = std::ranges::any_of(catalog_.get_records().get_records(), [&](const auto& entry) {
-    return entry.second.kind == model::RecordKind::kActivation && entry.second.version_id == version_id;
-  });
+  const bool is_activated = has_activation(version_id);
   return [this, is_activated, byte_count, on_done = std::move(on_done)](Result<T> result) mutable {
     const TimePoint now = loop_.get_time();
     const double bytes_per_s = limits_.get_transfer_bytes_per_s() * (is_activated ? kActivatedTransferRateRatio : 1);
@@ -375,19 +408,17 @@ void ShareStore::finish_upload(ModelVersionId version_id, std::optional<std::str
     TWINFER_RETURN_IF_ERROR(check_upload_begun(version_id));
     TWINFER_RETURN_IF_ERROR(check_capacity(upload_byte_counts_[version_id]));
     if (std::ranges::any_of(catalog_.get_versions(), [](const auto& entry) { return !entry.second->is_planned; })) {
-      pending_uploads_.emplace_back([=, this, on_done = std::move(on_done)]() mutable {
-        finish_upload(version_id, vendor_organisation, std::move(on_done));
-      });
-      return {};
+      if (!has_activation(version_id)) {
+        pending_uploads_.emplace_back([=, this, on_done = std::move(on_done)]() mutable {
+          finish_upload(version_id, vendor_organisation, std::move(on_done));
+        });
+        return {};
+      }
+      provisional_ids_.push_front(version_id);
     }
     upload_byte_counts_.erase(version_id);
     const std::string name = get_partial_name(version_id);
-    StoredModels models;
-    for (const auto& [stored_id, model] : catalog_.get_versions()) {
-      if (stored_id != version_id) {
-        models.push_back(model);
-      }
-    }
+    const StoredModels models = list_other_versions(version_id);
     auto load_and_check = [name, party = party_, limits = limits_, models](ModelDisk& disk) -> Result<LoadedShare> {
       TWINFER_ASSIGN_OR_RETURN(LoadedShare share, load_share(disk, name, party, limits));
       StoredModels with_share = models;

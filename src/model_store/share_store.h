@@ -1,6 +1,7 @@
 // One server's model shares: uploads, copies and deletion. The catalog shows only complete and durable shares.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -71,6 +72,10 @@ class ShareStore {
   // Verifies one stored share per second, in the order of the ids above `previous_id`.
   void schedule_scrub(std::optional<ModelVersionId> previous_id = std::nullopt);
   void finish_planning(ModelVersionId version_id, Result<std::shared_ptr<const StoredModel>> model);
+  // Deletes a version of `provisional_ids_` if it does not fit beside the others.
+  void recheck_version(ModelVersionId version_id);
+  StoredModels list_other_versions(ModelVersionId version_id) const;
+  bool has_activation(ModelVersionId version_id) const;
   void evict_lru_uploads();
   // The catalog keeps a version whose file fails, since a session may have its weights.
   void verify_stored_share(ModelVersionId version_id);
@@ -96,6 +101,7 @@ class ShareStore {
   std::map<ModelVersionId, std::weak_ptr<const ServedModel>> loaded_models_;
   std::map<ModelVersionId, std::vector<Task>> pending_loads_;  // They wait for a plan.
   std::vector<Task> pending_uploads_;                    // They wait for all plans, whose sizes the memory check needs.
+  std::deque<ModelVersionId> provisional_ids_;           // Active versions do not wait. The last stored one is first.
   std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
   std::map<ModelVersionId, TimePoint> upload_activity_times_;
   std::set<ModelVersionId> deleted_version_ids_;  // Their files are still on the disk.

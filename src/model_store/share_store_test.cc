@@ -16,38 +16,82 @@ model::ModelShare create_leader_share(uint64_t seed) {
   return std::move(model::share_model(model::testing::build_tiny_model(seed), Seed{})->front());
 }
 
-TEST(ShareStoreTest, MemoryCheckAfterAStartCountsTheVersionsThatHadNoPlan) {
-  const auto disk = std::make_shared<testing::SimulatedModelDisk>();
-  for (const uint64_t seed : {1, 2}) {
-    const model::ModelShare share = create_leader_share(seed);
-    disk->files[get_share_name(share.version->id)] = model::view_as_text(model::serialize_share(share));
+// A server starts with two inactive versions, whose plans take 10 s each, and gets a third.
+class ShareStoreTest : public ::testing::Test {
+ protected:
+  // The memory holds `max_version_count` versions.
+  void start_store(ptrdiff_t max_version_count) {
+    for (const uint64_t seed : {1, 2}) {
+      const model::ModelShare share = create_leader_share(seed);
+      disk_->files[get_share_name(share.version->id)] = model::view_as_text(model::serialize_share(share));
+    }
+    const auto check_model = [=](const StoredModels& models) {
+      const auto count = std::ranges::count_if(models, [](const auto& model) { return model->byte_count > 0; });
+      return count <= max_version_count ? Status() : make_error(ErrorCode::kResourceExhausted, "{} versions", count);
+    };
+    store_.emplace(loop_, executor_, disk_, verifier_, Party::kLeader, catalog_,
+                   ModelStoreLimits{.planner = &planner_, .check_model = check_model});
   }
-  // The memory holds two versions.
-  const auto check_model = [](const StoredModels& models) {
-    const auto count = std::ranges::count_if(models, [](const auto& model) { return model->byte_count > 0; });
-    return count <= 2 ? Status() : make_error(ErrorCode::kResourceExhausted, "{} versions", count);
-  };
-  twinfer::testing::SimulatedEventLoop loop;
-  twinfer::testing::SimulatedExecutor executor(loop);
-  twinfer::testing::SimulatedExecutor planner(loop, 10s);
-  identity::testing::FakeSignatureVerifier verifier;
-  ModelCatalog catalog;
-  ModelStore store(loop, executor, disk, verifier, Party::kLeader, catalog,
-                   {.planner = &planner, .check_model = check_model});
 
-  const model::ModelShare share = create_leader_share(3);
-  Buffer contents = model::serialize_share(share);
-  std::optional<Result<wire::UploadProgress>> outcome;
-  const auto expect_success = [](const Result<wire::UploadProgress>& progress) { EXPECT_TRUE(progress.is_ok()); };
-  ShareStore& shares = store.get_shares();
-  shares.begin_upload(share.version->manifest.name, share.version->id, contents.size(), /*is_copy=*/true,
-                      expect_success);
-  shares.write_chunk(share.version->id, 0, std::move(contents), expect_success);
-  shares.finish_upload(share.version->id, std::nullopt, [&](auto progress) { outcome = std::move(progress); });
-  loop.run_for(30s);
-  ASSERT_TRUE(outcome.has_value());
-  EXPECT_THAT(outcome.value_or(wire::UploadProgress()), IsError(ErrorCode::kResourceExhausted, "3 versions"));
-  EXPECT_EQ(catalog.get_versions().size(), 2);
+  void activate_version() {
+    const identity::testing::FakeSigner signer({identity::Role::kVendor, "vendor", "vendor"});
+    store_->get_records().apply_record(
+        model::sign_lifecycle_record(
+            {model::RecordKind::kActivation, share_.version->manifest.name, 1, share_.version->id}, signer),
+        [](const Status& status) { EXPECT_TRUE(status.is_ok()); });
+  }
+
+  void copy_share() {
+    Buffer contents = model::serialize_share(share_);
+    const auto expect_success = [](const Result<wire::UploadProgress>& progress) { EXPECT_TRUE(progress.is_ok()); };
+    ShareStore& shares = store_->get_shares();
+    const ModelVersionId version_id = share_.version->id;
+    shares.begin_upload(share_.version->manifest.name, version_id, contents.size(), /*is_copy=*/true, expect_success);
+    shares.write_chunk(version_id, 0, std::move(contents), expect_success);
+    shares.finish_upload(version_id, std::nullopt, [this](auto progress) { outcome_ = std::move(progress); });
+  }
+
+  void expect_stored(bool is_stored) {
+    EXPECT_EQ(catalog_.find_version(share_.version->id) != nullptr, is_stored);
+    EXPECT_EQ(disk_->files.contains(get_share_name(share_.version->id)), is_stored);
+  }
+
+  const model::ModelShare share_ = create_leader_share(3);
+  const std::shared_ptr<testing::SimulatedModelDisk> disk_ = std::make_shared<testing::SimulatedModelDisk>();
+  twinfer::testing::SimulatedEventLoop loop_;
+  twinfer::testing::SimulatedExecutor executor_{loop_};
+  twinfer::testing::SimulatedExecutor planner_{loop_, 10s};
+  identity::testing::FakeSignatureVerifier verifier_;
+  ModelCatalog catalog_;
+  std::optional<ModelStore> store_;
+  Result<wire::UploadProgress> outcome_ = make_error(ErrorCode::kUnavailable, "the upload has not ended");
+};
+
+TEST_F(ShareStoreTest, MemoryCheckAfterAStartCountsTheVersionsThatHadNoPlan) {
+  start_store(2);
+  copy_share();
+  loop_.run_for(30s);
+  EXPECT_THAT(outcome_, IsError(ErrorCode::kResourceExhausted, "3 versions"));
+  expect_stored(false);
+}
+
+TEST_F(ShareStoreTest, ActiveVersionWaitsForNoOtherPlan) {
+  start_store(3);
+  activate_version();
+  copy_share();
+  loop_.run_for(1s);
+  EXPECT_TRUE(outcome_.is_ok());
+  expect_stored(true);
+  loop_.run_for(30s);
+  expect_stored(true);
+}
+
+TEST_F(ShareStoreTest, ActiveVersionIsDeletedIfThePlansShowThatItDoesNotFit) {
+  start_store(2);
+  activate_version();
+  copy_share();
+  loop_.run_for(30s);
+  expect_stored(false);
 }
 
 }  // namespace
