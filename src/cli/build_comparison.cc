@@ -27,9 +27,7 @@ std::vector<BuildDifference> compare_builds(const std::vector<const wire::NodeSt
     if (node != nullptr) {
       ++answer_counts[node->evaluation().known_answer()];
       for (const auto& [version, digest] : node->plan_digests()) {
-        if (!digest.empty()) {  // A starting server has not built the plan yet.
-          ++plan_counts[{node->evaluation().known_answer(), version}][digest];
-        }
+        ++plan_counts[{node->evaluation().known_answer(), version}][digest];
       }
     }
   }
@@ -54,7 +52,7 @@ std::vector<BuildDifference> compare_builds(const std::vector<const wire::NodeSt
       differences[index].description = "its build computes another function than those of the other nodes";
     } else {
       for (const auto& [version, digest] : nodes[index]->plan_digests()) {
-        if (!digest.empty() && !is_most_common(plan_counts.at({evaluation.known_answer(), version}), digest, false)) {
+        if (!is_most_common(plan_counts.at({evaluation.known_answer(), version}), digest, false)) {
           differences[index].description =
               fmt::format("its build derives another plan for model version {}, or its [link] differs", version);
         }

@@ -98,6 +98,14 @@ void find_build_differences(const config::ClusterConfig& cluster, std::vector<No
   }
 }
 
+std::set<std::string> list_stored_versions(const wire::NodeStatus& status) {
+  std::set<std::string> versions(status.unplanned_versions().begin(), status.unplanned_versions().end());
+  for (const auto& [version, digest] : status.plan_digests()) {
+    versions.insert(version);
+  }
+  return versions;
+}
+
 // A server that cannot reach the others does not know what it lacks.
 void find_missing_versions(std::vector<NodeQuery>& nodes) {
   const auto lists_versions = [](const NodeQuery& node) {
@@ -107,7 +115,7 @@ void find_missing_versions(std::vector<NodeQuery>& nodes) {
   for (const NodeQuery& node : nodes) {
     if (lists_versions(node)) {
       const auto& inactive_versions = node.status->inactive_versions();
-      for (const auto& [version, digest] : node.status->plan_digests()) {
+      for (const std::string& version : list_stored_versions(*node.status)) {
         is_active_by_version[version] |= std::count(inactive_versions.begin(), inactive_versions.end(), version) == 0;
       }
     }
@@ -116,8 +124,9 @@ void find_missing_versions(std::vector<NodeQuery>& nodes) {
     if (!lists_versions(node)) {
       continue;
     }
+    const std::set<std::string> stored_versions = list_stored_versions(*node.status);
     for (const auto& [version, is_active] : is_active_by_version) {
-      if (!node.status->plan_digests().contains(version)) {
+      if (!stored_versions.contains(version)) {
         node.missing_versions.push_back(version);
         node.lacks_active_version |= is_active;
       }
@@ -330,7 +339,7 @@ Status run_status(const StatusOptions& options) {
   }
   const auto lacks_active_share = [](const NodeQuery& node) {
     return !node.is_draining && is_ready(node) &&
-           std::ssize(node.status->plan_digests()) - node.status->inactive_versions_size() <
+           std::ssize(list_stored_versions(*node.status)) - node.status->inactive_versions_size() <
                node.status->active_model_names_size();
   };
   if (const auto server_count = std::ranges::count_if(nodes, lacks_active_share); server_count > 0) {

@@ -361,8 +361,11 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
   status.set_link_loss_fraction(metrics_.link_loss_fraction.Value());
   status.set_failed_check_count(failed_checks_.get_failure_count());
   for (const auto& [version_id, served] : catalog_.get_versions()) {
-    (*status.mutable_plan_digests())[version_id.to_hex()] =
-        served->is_planned ? wire::format_digest(served->plan->digest) : "";
+    if (served->is_planned) {
+      (*status.mutable_plan_digests())[version_id.to_hex()] = wire::format_digest(served->plan->digest);
+    } else {
+      status.add_unplanned_versions(version_id.to_hex());
+    }
     if (!catalog_.is_active(*served)) {
       status.add_inactive_versions(version_id.to_hex());
     }

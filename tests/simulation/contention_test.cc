@@ -660,6 +660,21 @@ TEST_F(SimulationTest, RequestsOfAVersionAboveTheMemoryLimitStopNoOtherVersionsT
   EXPECT_TRUE(std::ranges::any_of(report.versions(), [](const auto& load) { return load.triple_count() > 0; }));
 }
 
+// `twinfer status` of 0.3.0 takes an empty digest for that of another plan.
+TEST_F(SimulationTest, StartingServerReportsNoDigestForAnUnplannedVersion) {
+  start_simulation();
+  ASSERT_TRUE(simulation_->publish_model("inactive", ModelKind::kTiny, false));
+  simulation_->get_cluster().kill_server(0, DiskLoss::kNone);
+  simulation_->get_cluster().start_server(0);
+  server::Server& leader = *get_node(0).process->server;
+  ASSERT_TRUE(simulation_->run_until([&] { return !leader.get_catalog().get_versions().empty(); }, 5s));
+  wire::NodeStatus status;
+  leader.describe_evaluation(status);
+  EXPECT_EQ(status.unplanned_versions_size(), 1);
+  ASSERT_EQ(status.plan_digests().size(), 1);
+  EXPECT_NE(status.plan_digests().begin()->second, "");
+}
+
 TEST_F(SimulationTest, UnequalSessionTimeoutsEndNoSession) {
   for (const size_t server_index : {0, 1}) {
     start_simulation();
