@@ -285,6 +285,15 @@ def test_fused_function_keeps_its_behaviour_for_large_inputs(form, evaluate_onnx
     np.testing.assert_allclose(evaluate_onnx(path, batch), [expected.reshape(1, -1)] * 2, rtol=0, atol=0.01)
 
 
+def test_softmax_of_logits_with_several_axes_is_refused(compile_model, get_refusal, tmp_path):
+    builder = GraphBuilder()
+    features = builder.add_node("Flatten", builder.add_node("GlobalAveragePool", builder.add_stem()))
+    logits = builder.add_node("Reshape", features, builder.add_integers([-1, 2, 4]))
+    path = builder.save_model(tmp_path / "model.onnx", logits)
+    assert "has several axes" in get_refusal(path, activation="softmax")
+    compile_model(path, activation="sigmoid")
+
+
 def test_resize_that_keeps_the_shape_is_refused(get_refusal, tmp_path):
     builder = GraphBuilder()
     resized = builder.add_node(

@@ -130,6 +130,7 @@ struct GraphOutput {
   // The node's own values are probabilities. See classify_outputs().
   bool is_activated_by_servers = false;
   bool has_exclusive_classes = false;  // The channels are the classes of a Softmax.
+  bool has_several_axes = false;       // Beside the batch, the ONNX output has several dimensions above 1.
 
   bool has_client_activation() const {
     return activation.value_or(model::OutputActivation::kNone) != model::OutputActivation::kNone;

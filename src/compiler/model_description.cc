@@ -108,6 +108,12 @@ Result<model::OutputActivation> select_activation(const Graph& graph, size_t out
     }
     return *output.activation;
   }
+  if (output.has_several_axes && activation == model::OutputActivation::kSoftmax) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "output '{}' has several axes, so its softmax may be over either or both. Export one output for "
+                      "each group of exclusive classes, or flatten it",
+                      output.name);
+  }
   if (graph.nodes[output.node].shape.get_element_count() == 1 && activation != model::OutputActivation::kNone) {
     if (!is_per_output) {
       return make_error(ErrorCode::kInvalidArgument,
