@@ -666,7 +666,7 @@ def test_a_removed_pair_with_its_former_file_sends_its_gateway_to_the_current_pa
     current_text = fleet.cluster_file.read_text()
     fleet.cluster_file.write_text(first_text)
     fleet.start_node("ward")
-    assert "the pair is draining" in run_twinfer("status", *fleet.get_client_flags("status"), check=False).stdout
+    assert "omits this server" in run_twinfer("status", *fleet.get_client_flags("status"), check=False).stdout
     fleet.cluster_file.write_text(current_text)
     message = f"applied pair update {fleet.read_serial_number()}"
     wait_until(lambda: message in (fleet.root / "ward/log").read_text())
@@ -674,6 +674,24 @@ def test_a_removed_pair_with_its_former_file_sends_its_gateway_to_the_current_pa
         fleet.start_node(name)
     clients = Clients(fleet, run_twinfer, tmp_path)
     assert clients.classify_scan()["logits_fixed_point"] == clients.expected_logits[0]
+
+
+def test_a_pair_serves_again_after_its_former_file_is_signed_again(fleet):
+    fleet.add_pair(1)
+    fleet.sign_pairs()
+    former_text = fleet.cluster_file.read_text()
+    fleet.start_nodes(*(f"pair{pair}-party{party}" for pair in (0, 1) for party in (0, 1)))
+    fleet.delete_tables("pair1-")
+    fleet.sign_pairs()
+    fleet.apply_cluster_file(["pair0-party0", "pair0-party1"])
+    wait_until(lambda: "omits this server" in fleet.run_section("Check the fleet", "status", check=False).stdout)
+    removal_serial_number = fleet.read_serial_number()
+    wait_until(lambda: time.time() >= removal_serial_number + 1)  # A serial number is the time in seconds.
+    fleet.cluster_file.write_text(former_text)
+    fleet.sign_pairs()
+    assert fleet.read_serial_number() > removal_serial_number
+    fleet.apply_cluster_file()
+    fleet.wait_until_current()
 
 
 class RemovedPairServesError(Exception):

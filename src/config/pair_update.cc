@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "config/table_reader.h"
 #include "fleet.pb.h"
+#include "identity/signature_format.h"
 
 namespace twinfer::config {
 namespace {
@@ -137,7 +138,16 @@ Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identi
   PairUpdate update = cluster.pair_update;
   wire::SignedPairUpdate signed_update;
   TWINFER_CHECK(signed_update.ParseFromString(update.signed_update));
-  if (!verify_signature(cluster, signed_update, 0).is_ok() && !verify_signature(cluster, signed_update, 1).is_ok()) {
+  // A complete list that is signed again may be an earlier one, to which the operators return. A new CA keeps the
+  // number.
+  const std::string signer_prefix =
+      std::string(identity::kSignatureMagic) + identity::encode_certificates(authority.get_chain());
+  const bool is_repeated =
+      update.validity.is_ok() && std::ranges::any_of(signed_update.signatures(), [&](const std::string& signature) {
+        return signature.starts_with(signer_prefix);
+      });
+  if (is_repeated ||
+      (!verify_signature(cluster, signed_update, 0).is_ok() && !verify_signature(cluster, signed_update, 1).is_ok())) {
     if (update.cluster_id.empty()) {
       update.cluster_id = Id<ClusterConfig>::generate(get_system_random()).to_hex();
     }

@@ -138,6 +138,7 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
   }
 
   void apply_cluster() {
+    membership_ = update_exchanger_ ? update_exchanger_->check_membership() : Status();
     service_->apply_cluster(update_exchanger_ ? update_exchanger_->get_served_cluster() : config_.cluster);
   }
 
@@ -225,7 +226,7 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
 
   wire::NodeStatus update_status() {
     wire::NodeStatus status = status_;
-    const Status readiness = service_->check_readiness();
+    const Status readiness = membership_.is_ok() ? service_->check_readiness() : membership_;
     status.set_is_ready(readiness.is_ok());
     status.set_unready_reason(readiness.is_ok() ? "" : replace_invalid_utf8(readiness.get_error().message));
     service_->update_metrics();
@@ -248,6 +249,7 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
   const NodeResources resources_{loop_, threads_.get_workers(), disk_executor_, *this, registry_, verifier_, *this};
   std::unique_ptr<NodeService> service_;
   std::optional<PairUpdateExchanger> update_exchanger_;
+  Status membership_;
   bool is_draining_ = false;
 };
 

@@ -35,14 +35,22 @@ config::ClusterConfig PairUpdateExchanger::get_newest_cluster() const {
   return updated.is_ok() ? *std::move(updated) : config_.cluster;
 }
 
+Status PairUpdateExchanger::check_membership() const {
+  if (const config::ClusterConfig newest = get_newest_cluster(); !newest.find_server(config_.identity.name)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "pair update {} omits this server; stop it, or sign and apply a file that lists it",
+                      newest.pair_update.serial_number);
+  }
+  return {};
+}
+
 config::ClusterConfig PairUpdateExchanger::get_served_cluster() const {
-  const config::ClusterConfig newest = get_newest_cluster();
   config::ClusterConfig cluster = config_.cluster;
-  if (!newest.find_server(config_.identity.name)) {
-    spdlog::error("refusing all scans, since pair update {} omits this server", newest.pair_update.serial_number);
+  if (const Status membership = check_membership(); !membership.is_ok()) {
+    spdlog::error("refusing all scans: {}", membership.get_error().message);
     cluster.pairs[cluster.find_server(config_.identity.name)->pair_index].is_draining = true;
   }
-  cluster.pair_update = newest.pair_update;
+  cluster.pair_update = get_newest_cluster().pair_update;
   return cluster;
 }
 

@@ -24,6 +24,8 @@ class PairUpdateExchanger {
   // Ignores an update that is invalid or not newer.
   void offer_update(const std::string& signed_update);
   bool has_received_update() const { return !received_update_.empty(); }
+  // Fails if the newest update omits this server.
+  Status check_membership() const;
   // The cluster file's contents, with the newest update for the clients. If that omits this server, its pair drains.
   config::ClusterConfig get_served_cluster() const;
 
