@@ -1,7 +1,9 @@
 """After a restore, only the stopped gateway0 has an outcome or an erasure, and gateway1 starts first."""
 
 import json
+import re
 import signal
+import time
 import types
 
 import pytest
@@ -13,13 +15,14 @@ from test_gateway_resends import take_snapshot
 from test_lost_requests import SERVER, read_status, submit_scan
 from test_spool_disk import run_unready_gateway
 
-SECOND_REGISTRATION = b"gateway0\x18\x03"  # The fields `id` and `counter` of its tombstone.
+SECOND_REGISTRATION = re.compile(rb"gateway0/\w+\x18\x03")  # The fields `id` and `counter` of its tombstone.
+BACKFILL_TIMEOUT_S = 20
 
 
 @pytest.fixture
 def site(run_twinfer, start_cluster, replicated_postgres, tmp_path):
     url = replicated_postgres.create_database()
-    settings = [f"database_url={url}", "canary_fraction=0", "backfill_timeout_s=20"]
+    settings = [f"database_url={url}", "canary_fraction=0", f"backfill_timeout_s={BACKFILL_TIMEOUT_S}"]
     with start_cluster(gateways=2, dealers=2, round_trip_ms=0, gateway_set=settings) as cluster:
         cluster.database_url = url
         cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "chest"))
@@ -29,6 +32,16 @@ def site(run_twinfer, start_cluster, replicated_postgres, tmp_path):
         late.wait_for_result(submit_scan(late))
         cluster.stop_nodes(["gateway1"], signal.SIGTERM)
         yield types.SimpleNamespace(cluster=cluster, late=late, early=early)
+
+
+def remove_gateway(site, name):
+    arguments = ["spool", "remove-gateway", "--config", site.early.config_file, "--name", name]
+    return site.cluster.run_twinfer(*arguments, check=False).returncode
+
+
+def use_late_gateways_certificate(site):
+    site.early.config_file.write_text(site.early.config_file.read_text().replace("gateway1", "gateway0"))
+    assert remove_gateway(site, "gateway1") == 0
 
 
 def restore_and_start_early_gateway(site, restore_snapshot):
@@ -58,7 +71,22 @@ def test_restored_request_keeps_the_failure_that_only_a_late_gateway_has_logged(
     assert [read_final_status(gateway, request_id) for gateway in (site.late, site.early)] == ["failed"] * 2
 
 
-def test_erased_scan_regains_no_id_and_shows_no_result(site):
+def test_wait_for_a_gateway_does_not_count_against_a_timeout(site):
+    site.cluster.kill_node(SERVER)
+    request_id = submit_scan(site.late, "?priority=backfill")
+    site.cluster.kill_node("gateway0")
+    restore_snapshot = take_snapshot(site.late)
+    site.cluster.restart_node(SERVER)
+    restore_and_start_early_gateway(site, restore_snapshot)
+    time.sleep(BACKFILL_TIMEOUT_S)
+    site.cluster.restart_node("gateway0")
+    assert read_final_status(site.early, request_id) == "succeeded"
+
+
+@pytest.mark.parametrize("has_equal_names", [False, True])
+def test_erased_scan_regains_no_id_and_shows_no_result(site, has_equal_names):
+    if has_equal_names:
+        use_late_gateways_certificate(site)
     erased_id = site.late.submit_scan(site.late.scan, key="key").json["request_id"]
     site.late.wait_for_result(erased_id)
     restore_snapshot = take_snapshot(site.late)
@@ -78,21 +106,17 @@ def test_erased_scan_regains_no_id_and_shows_no_result(site):
 
 
 def test_restored_request_is_evaluated_after_the_removal_of_a_lost_gateway(site):
-    def remove_gateway(name):
-        arguments = ["spool", "remove-gateway", "--config", site.early.config_file, "--name", name]
-        return site.cluster.run_twinfer(*arguments, check=False).returncode
-
     site.cluster.kill_node(SERVER)
     request_id = submit_scan(site.late)
     restore_snapshot = take_snapshot(site.late)
     site.cluster.restart_node(SERVER)
     restore_and_start_early_gateway(site, restore_snapshot)
-    assert (remove_gateway("gateway"), read_status(site.early, request_id)) == (1, 503)
-    assert remove_gateway("gateway0") == 0
+    assert (remove_gateway(site, "gateway"), read_status(site.early, request_id)) == (1, 503)
+    assert remove_gateway(site, "gateway0") == 0
     assert read_final_status(site.early, request_id) == "succeeded"
 
     site.cluster.restart_node("gateway0")
-    wait_until(lambda: SECOND_REGISTRATION in site.early.tombstone_file.read_bytes(), 120)
+    wait_until(lambda: SECOND_REGISTRATION.search(site.early.tombstone_file.read_bytes()), 120)
     site.cluster.kill_node("gateway1")
     restore_and_start_early_gateway(site, restore_snapshot)
     assert read_status(site.early, request_id) == 503

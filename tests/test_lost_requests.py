@@ -6,8 +6,10 @@ import signal
 import sqlite3
 
 import pytest
-from conftest import wait_until
+from conftest import get_release_binary, wait_until
 from gateway_client import Gateway
+from harness.cluster import Cluster
+from harness.programs import Program
 from small_models import compile_linear_model, write_scans
 from spool_operations import is_ready, restart_with_library, run_spool_command
 from test_gateway_resends import take_snapshot
@@ -83,6 +85,29 @@ def test_lost_request_answers_410_and_is_listed(gateway, is_declared):
         ]
         assert gateway.wait_for_result(kept_id)["status"] == "succeeded"
         gateway.cluster.kill_node("gateway0")
+
+
+def test_request_that_release_0_3_0_confirmed_after_the_backup_answers_410(twinfer_binary, tmp_path):
+    def is_logged():
+        with contextlib.closing(sqlite3.connect(f"{gateway.tombstone_file}.requests", timeout=60)) as log:
+            return log.execute("SELECT 1 FROM entries WHERE id = ?", [bytes.fromhex(request_id)]).fetchone()
+
+    release = Program(get_release_binary("0.3.0"))
+    with Cluster(release, tmp_path / "cluster").run_nodes("--dealers", 2, "--gateways", 1) as cluster:
+        cluster.publish_model(compile_linear_model(release.run_process, tmp_path, "chest"))
+        cluster.database_url, gateway = None, Gateway(cluster)
+        gateway.scan = write_scans(tmp_path / "scans", 1) / "000.png"
+        restore_snapshot = back_up_spool(gateway)
+        gateway.wait_for_result(request_id := submit_scan(gateway))
+        cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+        gateway.cluster = Cluster(Program(twinfer_binary), cluster.directory)
+        gateway.cluster.restart_node("gateway0")
+        wait_until(is_logged, 60)
+        cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+        restore_snapshot(includes_watermark=True)
+        run_spool_command(gateway, "mark-restored")
+        gateway.cluster.restart_node("gateway0")
+        assert (read_status(gateway, request_id), list_lost_requests(gateway)) == (410, {request_id: "succeeded"})
 
 
 def test_restored_pending_request_keeps_its_failure(gateway):

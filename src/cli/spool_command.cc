@@ -92,7 +92,7 @@ Status remove_lost_gateway(gateway::SpoolOptions options, const std::string& gat
   options.must_exist = true;
   options.data_directory.clear();  // The running gateway writes its watermark.
   TWINFER_ASSIGN_OR_RETURN(const auto spool, gateway::Spool::open_spool(options));
-  TWINFER_RETURN_IF_ERROR(gateway::remove_gateway(spool->get_database(), gateway_name));
+  TWINFER_RETURN_IF_ERROR(gateway::remove_gateways(spool->get_database(), gateway_name));
   fmt::print("no restore waits for {} until it runs again\n", gateway_name);
   return {};
 }
@@ -129,7 +129,7 @@ void add_spool_command(CLI::App& parent) {
       group, "remove-gateway", "Let a restored spool continue without a lost gateway's files",
       [gateway_name](const gateway::GatewayConfig& config) { return remove_lost_gateway(config.spool, *gateway_name); })
       .footer(format_example("remove-gateway --name gateway1"))
-      ->add_option("--name", *gateway_name, "The lost gateway's name, as in its certificate")
+      ->add_option("--name", *gateway_name, "The lost gateway's NAME/ID, or the NAME of all with that certificate")
       ->required();
 }
 

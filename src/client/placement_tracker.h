@@ -32,6 +32,8 @@ class PlacementTracker {
   // Call this for each open request, and then take_required_channels().
   void count_request(const model::ModelVersion& version, Duration wait_time);
   std::vector<RequiredChannels> take_required_channels();
+  // The highest that a connected pair reports.
+  Duration get_target(const model::ModelVersion& version) const;
 
  private:
   struct Placement {
@@ -43,8 +45,6 @@ class PlacementTracker {
   };
 
   const Placement* find_placement(const model::ModelVersion& version) const;
-  // The highest that a connected pair reports.
-  Duration get_target(const model::ModelVersion& version) const;
   // Whether its penalty takes the spare part of the slack. False without a report.
   bool is_slow(PairId pair_id) const;
   // The pairs outside the placement, by descending affinity.

@@ -6,9 +6,10 @@
 #include "gateway/http/stow.h"
 #include "gateway/recovery/access_log_import.h"
 #include "gateway/recovery/spool_transfer.h"
+#include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/lost_requests.h"
-#include "gateway/spool/tombstone_file.h"
 #include "gateway/spool/tombstone_path.h"
+#include "gateway/spool/tombstone_store.h"
 #include "gateway/startup_retry.h"
 #include "imaging/dicom/dataset.h"
 
@@ -56,6 +57,10 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
                                                 get_tombstone_copy_path(get_cache_directory())));
     TWINFER_ASSIGN_OR_RETURN(
         request_log, RequestLog::open_file(get_request_log_path(config.spool.tombstone_file), config.spool.retention));
+    if (spool->is_shared()) {
+      TWINFER_ASSIGN_OR_RETURN(std::string file_id, load_file_id(config.spool.tombstone_file));
+      spool->get_database().get_tombstones().set_file_id(std::move(file_id));
+    }
     TWINFER_RETURN_IF_ERROR(apply_request_log(*spool, *request_log));
     TWINFER_ASSIGN_OR_RETURN(usage, spool->run_maintenance(/*deletes_expired=*/false));
     return {};

@@ -151,8 +151,10 @@ void Dispatcher::request_exchange() {
     report.failure_causes[""] = pool.describe_unavailability().message;
   }
   for (const auto& [version_id, failure] : failures_) {
-    report.failure_causes[version_id] = failure.cause;
+    report.failure_causes[version_id] =
+        report.slots ? failure.cause : fmt::format("{}; before that: {}", report.failure_causes[""], failure.cause);
   }
+  report.latency_targets = latency_targets_;
   const auto shared_report = std::make_shared<WorkReport>(std::move(report));
   run_in_background(
       disk_executor_, 0, loop_, [spool = spool_, shared_report] { return spool->exchange_work(*shared_report); },
@@ -177,6 +179,10 @@ void Dispatcher::request_exchange() {
 
 void Dispatcher::handle_assignment(WorkAssignment& assignment) {
   pending_counts_ = assignment.pending_counts;
+  latency_targets_.clear();
+  for (const auto& version : assignment.pending_versions) {
+    latency_targets_[version->id.to_bytes()] = client_.get_placements().get_target(*version);
+  }
   client_.set_pending_versions(assignment.pending_versions);
   if (!std::exchange(has_assignment_, true)) {
     spdlog::info("resuming {} pending requests from the spool",
@@ -261,7 +267,7 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, clie
   }
   if (response.result.is_ok()) {
     failures_.erase(queue.version_id);
-    slots_.set_failing(queue.version_id, false);
+    slots_.set_failing(queue, false);
     end_lease(queue,
               {lease, std::move(response.result->logits_fixed_point), std::move(history), std::move(response.usage)});
     return;
@@ -271,7 +277,7 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, clie
   const bool is_invalid = error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
   failure = {error.message, is_invalid ? failure.invalid_count + 1 : 0};
   const bool is_final = response.is_version_deleted || failure.invalid_count >= kMaxInvalidCount;
-  slots_.set_failing(queue.version_id, !is_final);
+  slots_.set_failing(queue, !is_final);
   if (is_final) {
     end_lease(queue, {lease, error, std::move(history)});
     return;

@@ -75,7 +75,8 @@ class Dispatcher {
   const WatchedIdsCallback list_watched_ids_;
 
   SlotTable slots_;
-  std::map<std::string, VersionFailure> failures_;  // By version id, since that version's last result.
+  std::map<std::string, Duration> latency_targets_;  // Of the pending versions.
+  std::map<std::string, VersionFailure> failures_;   // By version id, since that version's last result.
   std::vector<EndedLease> unsaved_leases_;
   std::vector<wire::StoredUsageCounter> unsaved_canary_usage_;
   std::map<RequestId, RunningRequest> running_requests_;

@@ -372,6 +372,52 @@ TEST_F(DispatcherTest, BacklogThatIsFarFromItsTimeoutHoldsNoNewScan) {
       3);
 }
 
+TEST_F(DispatcherTest, BackfillWithoutCapacityThrottlesNoUrgentScan) {
+  refuse_attempts(ErrorCode::kResourceExhausted, 500);
+  submit_requests(1, Priority::kBackfill);
+  loop_.run_for(35s);
+  pair_.refusal.reset();
+  pair_.service_time = 2s;
+  submit_requests(12, Priority::kUrgent);
+  loop_.run_for(1s);
+  run_in_transaction([](Transaction& transaction) {
+    EXPECT_EQ(
+        transaction
+            .query_ids("SELECT request_id FROM pending WHERE priority = ?1 AND due_us > ?2",
+                       {uint64_t(Priority::kUrgent), transaction.get_clock_us() + to_microseconds(kAcceptorPreference)})
+            .size(),
+        12);
+  });
+}
+
+TEST_F(DispatcherTest, TimeoutWithoutAPairNamesThatBeforeAnEarlierRefusal) {
+  refuse_attempts(ErrorCode::kResourceExhausted, 500);
+  request_timeout_ = 5s;
+  submit_requests(1);
+  loop_.run_for(10s);
+  internet_.set_isolated("gateway", true);
+  loop_.run_for(30s);
+  submit_requests(1);
+  loop_.run_for(10s);
+  ASSERT_EQ(count_outcomes(RequestState::kFailed), 2);
+  EXPECT_THAT(outcomes_.back().error.message,
+              ::testing::ContainsRegex("within 5 s: no pair is available.*before that: .*injected refusal"));
+}
+
+TEST_F(DispatcherTest, RequestIsLateOnlyAfterItsVersionsTarget) {
+  dispatcher_.reset();
+  loop_.run_for(10ms);
+  const RequestRecord record = add_request();
+  advance_clock(5s);
+  const std::vector<LeasedRequest> requests =
+      spool_->exchange_work({.slots = SlotTable(), .latency_targets = {{record.version->id.to_bytes(), 20s}}})
+          ->requests;
+  EXPECT_FALSE(requests.at(0).queue.is_late);
+  add_request();
+  advance_clock(5s);
+  EXPECT_TRUE(claim_requests().at(0).queue.is_late);
+}
+
 TEST_F(DispatcherTest, RestartsAtRandomTimesLoseNoRequest) {
   for (int round = 0; round < 30; ++round) {
     submit_requests(3, round % 2 == 0 ? Priority::kLive : Priority::kBackfill);

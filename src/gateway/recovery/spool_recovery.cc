@@ -41,13 +41,19 @@ struct SalvagedSpool {
   std::map<std::string, std::vector<std::string>> format1_values;
 };
 
+int64_t count_open_deliveries(const wire::SpooledRequest& stored) {
+  return std::ranges::count(stored.deliveries(), wire::REPORT_OUTCOME_UNSPECIFIED, &wire::Delivery::outcome);
+}
+
 void add_request_row(const SqlRow& row, const std::string& serialized, SalvagedRequest& request) {
   SalvagedRequest copy = {.number = std::max<uint64_t>(row[1].integer, 1)};
   wire::SpooledRequest& stored = copy.contents.stored;
   if (!stored.ParseFromString(serialized)) {
     return;
   }
-  copy.has_no_report = row[7].integer != 0 || stored.is_withdrawn() || !stored.superseding_id().empty();
+  // A retraction at one destination withdraws a request whose other reports may be undelivered.
+  copy.has_no_report = row[7].integer != 0 || (stored.is_withdrawn() && count_open_deliveries(stored) == 0) ||
+                       !stored.superseding_id().empty();
   if (copy.get_progress() > request.get_progress()) {
     request.contents.stored = std::move(stored);
     request.number = copy.number;
@@ -183,10 +189,6 @@ bool may_have_lost_notes(storage::SqliteDatabase& database, const SalvagedSpool&
          !is_complete("SELECT id FROM exclusions NOT INDEXED");
 }
 
-int64_t count_open_deliveries(const wire::SpooledRequest& stored) {
-  return std::ranges::count(stored.deliveries(), wire::REPORT_OUTCOME_UNSPECIFIED, &wire::Delivery::outcome);
-}
-
 // As SpoolState.used_bytes counts them.
 int64_t count_used_bytes(const SalvagedRequest& request) {
   const auto get_sealed_size = [](size_t size) { return int64_t(size == 0 ? 0 : size + SpoolKey::kSealOverheadBytes); };
@@ -235,7 +237,7 @@ const char* complete_request(const SalvagedSpool& spool, SalvagedRequest& reques
   // A record has its brightness and lists its deliveries from format 5 on.
   const bool has_destination = stored.has_brightness_bin() ? count_open_deliveries(stored) > 0
                                                            : !is_pending || !stored.instance_digest().empty();
-  const bool expects_report = !request.has_no_report && has_destination;
+  const bool expects_report = !request.has_no_report && !stored.is_withdrawn() && has_destination;
   const bool lacks_report = expects_report && contents.delivery_context.empty();
   stored.set_is_withdrawn(stored.is_withdrawn() || lacks_report);  // A resend then gets a report.
   const auto version = spool.versions.find(stored.version_id());

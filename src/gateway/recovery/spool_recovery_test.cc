@@ -236,5 +236,18 @@ TEST_F(SpoolRecoveryTest, OpenSpoolOrAnotherKeyIsRefusedAndLeavesTheFile) {
   EXPECT_TRUE(spool_->read_request(record.id).is_ok());
 }
 
+TEST_F(SpoolRecoveryTest, RetractedRequestKeepsItsUndeliveredReport) {
+  const RequestId id = add_request({.delivery_context = "held"}).id;
+  end_pending_requests();
+  hold_report(id);
+  change_record(id.to_bytes(), [](wire::SpooledRequest& stored) { stored.set_is_withdrawn(true); });
+  spool_.reset();
+  const Result<RecoverySummary> summary = recover_spool(options_);
+  EXPECT_EQ(summary->recovered.report_count, 1);
+  EXPECT_FALSE(summary->has_unlisted_loss);
+  reopen_spool();
+  EXPECT_EQ(spool_->run_maintenance()->held_count, 1);
+}
+
 }  // namespace
 }  // namespace twinfer::gateway

@@ -6,6 +6,7 @@
 #include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/permission_change.h"
 #include "gateway/spool/request_changes.h"
+#include "gateway/spool/row_batches.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -17,6 +18,8 @@ constexpr std::string_view kLostRequestKind = "lost request";
 constexpr std::string_view kRepeatedRequestKind = "repeated request";
 // Its one document is a wire::LostRequest with the time at which the last loss was found.
 constexpr std::string_view kLastLossKind = "last loss";
+// The key is a gateway's name, once its log has the requests of the releases without one.
+constexpr std::string_view kCompleteLogKind = "complete request log";
 constexpr size_t kLogEntryBatchSize = 256;
 constexpr Duration kLogMaintenanceInterval = std::chrono::seconds(1);
 // The restored requests of all gateways wait for this check, which reads no file.
@@ -129,6 +132,43 @@ void delete_expired_losses(Transaction& transaction, Duration retention) {
   }
 }
 
+// Releases up to 0.3.0 kept no log, and a backup may precede their last requests. Adds a batch of the requests after
+// `last_id`, and advances that. Returns whether the log is complete.
+Result<bool> log_stored_requests(Spool& spool, RequestLog& log, std::string& last_id) {
+  const std::string& gateway_name = spool.get_options().gateway_name;
+  std::string next_id;
+  std::vector<RequestRecord> records;
+  TWINFER_ASSIGN_OR_RETURN(
+      const bool is_complete, spool.get_database().run_read([&](Transaction& transaction) -> Result<bool> {
+        if (DocumentStore::load_document(transaction, kCompleteLogKind, gateway_name)) {
+          return true;
+        }
+        const std::vector<std::string> ids = transaction.query_ids(
+            "SELECT id FROM requests WHERE id > ?1 ORDER BY id LIMIT ?2", {last_id, kLogEntryBatchSize});
+        const std::span<const std::string> batch = select_first_batch(transaction, ids);
+        next_id = batch.empty() ? "" : batch.back();
+        for (const RequestRow& row : load_rows(transaction, batch)) {
+          if (Result<RequestRecord> record = convert_request(transaction, row.id, row.stored); record.is_ok()) {
+            record->state = record->has_lost_success ? RequestState::kSucceeded : record->state;
+            records.push_back(*std::move(record));
+          }
+        }
+        return false;
+      }));
+  if (is_complete) {
+    return true;
+  }
+  TWINFER_RETURN_IF_ERROR(log.get_health());
+  std::ranges::for_each(records, [&](const RequestRecord& record) { log.add_record(record); });
+  TWINFER_RETURN_IF_ERROR(log.sync_records());
+  if (!next_id.empty()) {
+    last_id = next_id;
+    return false;
+  }
+  TWINFER_RETURN_IF_ERROR(spool.get_documents().put_document(kCompleteLogKind, gateway_name, "1"));
+  return true;
+}
+
 // A backup can precede the confirmation on its own timeline, and a running gateway can be removed by mistake.
 bool lacks_confirmation(Spool& spool) {
   if (!spool.is_shared()) {
@@ -231,7 +271,13 @@ std::jthread start_request_log_maintenance(Spool& spool, RequestLog& log) {
     std::condition_variable_any never_notified;
     uint64_t timeline_id = 0;
     TimePoint next_round_time;
+    std::string last_logged_id(1, '\0');
+    bool is_log_complete = false;
     do {
+      if (!is_log_complete) {
+        const Result<bool> is_complete = log_stored_requests(spool, log, last_logged_id);
+        is_log_complete = is_complete.is_ok() && *is_complete;
+      }
       const TimePoint now = std::chrono::steady_clock::now();
       const uint64_t previous_timeline_id = std::exchange(timeline_id, database.get_timeline_id());
       if (now < next_round_time && timeline_id == previous_timeline_id) {

@@ -28,8 +28,9 @@ struct LostRequestPage {
 Result<LostRequestPage> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
                                            size_t max_count);
 
-// On a thread of its own, applies `log` after each restore that the running gateway sees, deletes its expired
-// entries, and updates the SpoolClockFile on its volume. The references outlive the result.
+// On a thread of its own, adds the requests of earlier releases to `log`, applies it after each restore that the
+// running gateway sees, deletes its expired entries, and updates the SpoolClockFile on its volume. The references
+// outlive the result.
 [[nodiscard]] std::jthread start_request_log_maintenance(Spool& spool, RequestLog& log);
 
 }  // namespace twinfer::gateway

@@ -2,11 +2,11 @@
 
 namespace twinfer::gateway {
 
-void SlotTable::set_failing(const std::string& version_id, bool is_failing) {
+void SlotTable::set_failing(const QueueKey& queue, bool is_failing) {
   if (is_failing) {
-    failing_version_ids_.insert(version_id);
+    failures_[queue.version_id].emplace(queue.get_priority(), queue.is_late);
   } else {
-    failing_version_ids_.erase(version_id);
+    failures_.erase(queue.version_id);
   }
 }
 
@@ -69,8 +69,9 @@ std::optional<size_t> SlotTable::select_queue(std::span<const QueueKey> queues) 
     const int64_t request_bytes = get_request_bytes(queue);
     const bool has_memory =
         version_count == 0 || is_within_share(version_count * request_bytes, limit_bytes - used_bytes - request_bytes);
-    const bool is_throttled =
-        failing_version_ids_.contains(queue.version_id) && version_count >= kFailingVersionSlotCount;
+    const auto failures = failures_.find(queue.version_id);
+    const bool is_throttled = failures != failures_.end() && failures->second.contains({priority, queue.is_late}) &&
+                              version_count >= kFailingVersionSlotCount;
     const std::tuple rank = {priority, queue.is_late, version_count, sender_count};
     if (is_allowed && has_memory && !is_throttled && (!best_index || rank < best_rank)) {
       best_index = index;

@@ -18,14 +18,16 @@ class SlotTable {
   static constexpr ByPriority<int64_t> kSlotCountPerPair = {46, 38, 18};
   // The part of the first two limits that late requests cannot take. They may wait long for spare capacity.
   static constexpr int64_t kTimelySlotCountPerPair = 18;
-  // For each priority of a version whose last request got no result, and again for its late requests.
+  // See set_failing().
   static constexpr int64_t kFailingVersionSlotCount = 4;
 
   void set_pair_count(size_t pair_count) { pair_count_ = int64_t(pair_count); }
   // The memory for all running requests, and what one request of a version takes of it.
   void set_limit_bytes(int64_t limit_bytes) { limit_bytes_ = limit_bytes; }
   void set_request_bytes(const std::string& version_id, int64_t byte_count) { request_bytes_[version_id] = byte_count; }
-  void set_failing(const std::string& version_id, bool is_failing);
+  // A failure counts only for the queue's version, priority and lateness, since a backlog may lack spare capacity
+  // while new scans are served. A success ends all of the version's.
+  void set_failing(const QueueKey& queue, bool is_failing);
 
   void occupy_slot(const QueueKey& queue) { ++running_counts_[queue]; }
   void release_slot(const QueueKey& queue);
@@ -45,7 +47,7 @@ class SlotTable {
   int64_t limit_bytes_ = int64_t{1} << 50;
   std::map<std::string, int64_t> request_bytes_;  // By version id.
   std::map<QueueKey, int64_t> running_counts_;
-  std::set<std::string> failing_version_ids_;
+  std::map<std::string, std::set<std::pair<Priority, bool>>> failures_;  // By version id.
 };
 
 }  // namespace twinfer::gateway

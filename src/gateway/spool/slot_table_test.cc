@@ -65,9 +65,9 @@ TEST(SlotTableTest, LargeRequestsStayWithinTheMemoryAndLeaveSomeToTheOthers) {
 
 TEST(SlotTableTest, FailingVersionGetsFewSlotsUntilItSucceeds) {
   SlotTable slots;
-  slots.set_failing("x", true);
+  slots.set_failing(make_queue("x", "a"), true);
   EXPECT_EQ(fill_slots(slots, {make_queue("x", "a"), make_queue("x", "b")}), SlotTable::kFailingVersionSlotCount);
-  slots.set_failing("x", false);
+  slots.set_failing(make_queue("x", "a"), false);
   EXPECT_EQ(fill_slots(slots, {make_queue("x", "a")}), 30);
 }
 

@@ -73,6 +73,10 @@ class TombstoneStore {
   // Also those of the other spools of a move.
   std::set<std::string> list_digest_keys() const;
 
+  // See load_file_id() in gateway_registry.h. The setter precedes concurrent calls.
+  void set_file_id(std::string file_id) { file_id_ = std::move(file_id); }
+  const std::string& get_file_id() const { return file_id_; }
+
   // Grows with each erasure that this gateway learns of. Does not block.
   uint64_t get_erasure_count() const { return erasure_count_; }
 
@@ -113,6 +117,7 @@ class TombstoneStore {
   SpoolDatabase& database_;
   const std::string digest_key_ = database_.get_key().compute_keyed_digest("tombstone digests");
   std::unique_ptr<TombstoneFile> file_;
+  std::string file_id_;
   Cursor cursor_;  // Written only in exclusive transactions, under `mutex_`.
   std::atomic<uint64_t> erasure_count_ = 0;
 

@@ -68,6 +68,10 @@ void fail_expired_requests(Transaction& transaction, const WorkReport& report, W
     if (!row.pending || std::max(int64_t(row.pending->deadline_us), int64_t(row.pending->due_us)) > int64_t(now_us)) {
       continue;
     }
+    if (restart_restored_timeout(transaction, row)) {
+      save_row(transaction, row);
+      continue;
+    }
     auto cause = report.failure_causes.find(row.pending->queue.version_id);
     cause = cause != report.failure_causes.end() ? cause : report.failure_causes.find("");
     store_outcome(
@@ -92,7 +96,10 @@ uint64_t get_due_limit_us(const Transaction& transaction, const WorkReport& repo
 // Skips only leased rows, whose number the slots bound, and those that were accepted within the latency target.
 std::deque<std::string> lock_claimable_ids(Transaction& transaction, const QueueKey& queue, uint64_t min_number,
                                            const WorkReport& report, uint64_t acceptor_token) {
-  const uint64_t max_delay_us = to_microseconds(admission::kDefaultLatencyTarget - kAcceptorPreference);
+  const auto target = report.latency_targets.find(queue.version_id);
+  const uint64_t max_delay_us =
+      to_microseconds((target != report.latency_targets.end() ? target->second : admission::kDefaultLatencyTarget) -
+                      kAcceptorPreference);
   const uint64_t late_due_us = std::max(transaction.get_clock_us(), max_delay_us) - max_delay_us;
   std::vector<std::string> ids = transaction.query_ids(
       fmt::format(
@@ -186,6 +193,7 @@ void claim_requests(Transaction& transaction, const std::vector<Queue>& queues, 
       assignment.has_more = true;  // The counts lack this failure.
       continue;
     }
+    restart_restored_timeout(transaction, row);
     PendingColumns& pending = row.pending.value();
     const uint64_t remaining_us =
         std::min(pending.deadline_us - std::min(pending.deadline_us, transaction.get_clock_us()),

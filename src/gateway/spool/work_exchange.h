@@ -27,6 +27,7 @@ struct WorkReport {
   std::set<std::string> skipped_ids;  // Of requests that are left to the other gateways.
   // For the message of a timeout. By version id, with the empty id for any other version.
   std::map<std::string, std::string> failure_causes;
+  std::map<std::string, Duration> latency_targets;  // By version id. At least the default, which applies to the others.
   // Each entry of these two costs a query, so only a periodic report has them.
   std::vector<RequestId> watched_ids;
   std::vector<std::pair<RequestId, Priority>> running_requests;  // With the priority of the claim.
