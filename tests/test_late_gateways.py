@@ -9,11 +9,13 @@ import types
 import pytest
 from conftest import wait_until
 from gateway_client import Gateway
+from mock_pacs import create_scan
 from small_models import compile_linear_model, write_scans
-from spool_operations import run_spool_command
+from spool_operations import run_spool_command, store_scan
 from test_gateway_resends import take_snapshot
-from test_lost_requests import SERVER, read_status, submit_scan
+from test_lost_requests import SERVER, list_lost_requests, read_status, submit_scan
 from test_spool_disk import run_unready_gateway
+from test_tombstones import count_matches
 
 SECOND_REGISTRATION = re.compile(rb"gateway0/\w+\x18\x03")  # The fields `id` and `counter` of its tombstone.
 BACKFILL_TIMEOUT_S = 20
@@ -71,6 +73,31 @@ def test_restored_request_keeps_the_failure_that_only_a_late_gateway_has_logged(
     assert [read_final_status(gateway, request_id) for gateway in (site.late, site.early)] == ["failed"] * 2
 
 
+def test_cancellation_during_the_wait_turns_no_success_into_a_failure(site):
+    site.cluster.kill_node(SERVER)
+    request_id = submit_scan(site.late, patient_id="CANCELLED")
+    restore_snapshot = take_snapshot(site.late)
+    site.cluster.restart_node(SERVER)
+    assert read_final_status(site.late, request_id) == "succeeded"
+    restore_and_start_early_gateway(site, restore_snapshot)
+    site.early.run_requests_command("cancel", "--patient-id", "CANCELLED")
+    site.cluster.restart_node("gateway0")
+    assert read_final_status(site.early, request_id) == 410
+    assert list_lost_requests(site.early) == {request_id: "succeeded"}
+
+
+def test_erased_image_that_is_skipped_during_the_wait_leaves_no_exclusion(site):
+    erased, kept = (create_scan(PatientID=name, ViewPosition="LL") for name in ("ERASED", "KEPT"))
+    restore_snapshot = take_snapshot(site.late)
+    store_scan(site.late, erased)
+    site.late.run_requests_command("erase", "--patient-id", "ERASED")
+    restore_and_start_early_gateway(site, restore_snapshot)
+    for scan in (erased, kept):
+        store_scan(site.early, scan)
+    site.cluster.restart_node("gateway0")
+    assert [count_matches(site.late, name) for name in ("ERASED", "KEPT")] == [0, 1]
+
+
 def test_wait_for_a_gateway_does_not_count_against_a_timeout(site):
     site.cluster.kill_node(SERVER)
     request_id = submit_scan(site.late, "?priority=backfill")
@@ -96,7 +123,8 @@ def test_erased_scan_regains_no_id_and_shows_no_result(site, has_equal_names):
     responses = [site.early.send_request(f"/v1/requests/{request_id}") for request_id in (erased_id, lost_id)]
     responses.append(site.early.submit_scan(site.early.scan, key="key"))
     responses.append(site.early.send_request("/v1/reports/release", method="POST"))
-    assert [(response.status, b"wait for gateway0" in response.body) for response in responses] == [(503, True)] * 4
+    responses.append(site.early.send_request("/v1/requests/lost"))
+    assert [(response.status, b"wait for gateway0" in response.body) for response in responses] == [(503, True)] * 5
     assert erased_id not in json.dumps(site.early.send_request("/v1/status").json)
 
     site.cluster.restart_node("gateway0")

@@ -255,7 +255,8 @@ def grant_group_access(gateway):
 
 def test_permission_change_holds_no_report(gateway):
     gateway.store_scans([create_scan()])
-    for signal_number in (signal.SIGTERM, signal.SIGKILL):
+    for index, signal_number in enumerate([signal.SIGTERM, signal.SIGKILL] * 6):
+        time.sleep(1 + index / 12)  # Stops at each phase of the idle gateway's periodic transactions.
         gateway.cluster.stop_nodes(["gateway0"], signal_number)
         grant_group_access(gateway)
         gateway.cluster.restart_node("gateway0")

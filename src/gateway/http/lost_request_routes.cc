@@ -1,5 +1,6 @@
 // The confirmed requests that a restore of the spool has lost.
 #include "gateway/http/routes.h"
+#include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/lost_requests.h"
 
 namespace twinfer::gateway {
@@ -12,6 +13,9 @@ Result<HttpResponse> describe_lost_requests(const RouteContext& context, HttpReq
   TWINFER_RETURN_IF_ERROR(check_administrator(context, request, kAction));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"after"}));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> after_id, parse_after_id(request));
+  TWINFER_RETURN_IF_ERROR(context.spool.get_database().run_read([&](Transaction& transaction) {
+    return check_other_gateways(transaction, context.spool.get_options().gateway_name);
+  }));
   TWINFER_ASSIGN_OR_RETURN(const LostRequestPage page,
                            list_lost_requests(context.spool.get_database(), after_id, kMaxLostRequestCount));
   Json descriptions = Json::array();

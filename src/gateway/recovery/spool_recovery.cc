@@ -161,12 +161,13 @@ bool add_indexed_ids(storage::SqliteDatabase& database, SalvagedSpool& spool) {
 
 // The table and its primary key's index each list every document. Without a readable schema, nothing shows a loss.
 bool has_lost_documents(storage::SqliteDatabase& database, const SalvagedSpool& spool) {
+  std::set<std::pair<std::string_view, std::string_view>> keys;
+  for (const SqlRow& document : spool.documents) {
+    keys.emplace(document[0].bytes, document[1].bytes);
+  }
   const auto check_document = [&](const storage::SqliteDatabase::Row& row) -> Status {
-    const auto is_equal = [&](const SqlRow& copy) {
-      return copy[0].bytes == row.get_bytes(0) && copy[1].bytes == row.get_bytes(1);
-    };
-    return std::ranges::any_of(spool.documents, is_equal) ? Status()
-                                                          : Error{ErrorCode::kDataLoss, "a document is lost"};
+    return keys.contains({row.get_bytes(0), row.get_bytes(1)}) ? Status()
+                                                               : Error{ErrorCode::kDataLoss, "a document is lost"};
   };
   const auto is_complete = [&](const char* query) { return database.run_statement(query, {}, check_document).is_ok(); };
   return is_complete("SELECT kind, name FROM documents LIMIT 0") &&

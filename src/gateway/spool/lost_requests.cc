@@ -75,6 +75,14 @@ void restore_logged_outcome(Transaction& transaction, const RequestLogEntry& ent
   save_row(transaction, *row);
 }
 
+// Such as one that was cancelled before the gateway with its success had started.
+bool has_failed_after_success(Transaction& transaction, const RequestLogEntry& entry) {
+  const std::optional<RequestRow> row =
+      entry.state == RequestState::kSucceeded ? load_row(transaction, entry.id.to_bytes()) : std::nullopt;
+  return row && row->stored && RequestState(row->stored->state()) == RequestState::kFailed &&
+         !row->stored->has_lost_success();
+}
+
 struct LogBatchOutcome {
   size_t new_loss_count = 0;
   bool is_last = false;
@@ -92,13 +100,16 @@ LogBatchOutcome apply_log_batch(Transaction& transaction, const TombstoneStore& 
   transaction.receive_rows();
   const WallTime now = get_database_time(transaction);
   const WallTime restore_time(WallTime::duration(transaction.get_state().restore_time_us()));
+  const bool is_timeline_new = transaction.get_state().timeline_id() != applied_timeline_id;
   LogBatchOutcome outcome;
   bool is_batch_whole = true;
   bool has_repetition = false;
   for (size_t index = 0; index < entries.size(); ++index) {
     const RequestLogEntry& entry = entries[index];
     const bool is_absent = rows[index].empty();
-    const bool lacks_outcome = !is_absent && rows[index][0][0].integer == 0 && entry.state != RequestState::kPending;
+    const bool lacks_outcome = !is_absent && (rows[index][0][0].integer == 0
+                                                  ? entry.state != RequestState::kPending
+                                                  : is_timeline_new && has_failed_after_success(transaction, entry));
     if (lacks_outcome) {
       restore_logged_outcome(transaction, entry);
       has_repetition = true;
@@ -111,8 +122,7 @@ LogBatchOutcome apply_log_batch(Transaction& transaction, const TombstoneStore& 
   if (outcome.new_loss_count > 0 || has_repetition) {
     DocumentStore::store_document(transaction, kLastLossKind, "", serialize_lost_request({.time = now}));
   }
-  const bool follows_restore =
-      transaction.get_state().timeline_id() != applied_timeline_id && entries.front().time >= restore_time;
+  const bool follows_restore = is_timeline_new && entries.front().time >= restore_time;
   outcome.is_last = (is_batch_whole && !follows_restore) || now - entries.back().time >= retention;
   return outcome;
 }
@@ -285,7 +295,7 @@ std::jthread start_request_log_maintenance(Spool& spool, RequestLog& log) {
       }
       next_round_time = now + kLogMaintenanceInterval;
       if (clock_file) {
-        clock_file->store_clock(database.get_watermark().spool_id, database.get_position().clock_us);
+        clock_file->store_clock(database.get_watermark().spool_id, database.get_stored_clock_us());
       }
       if (const Result<uint64_t> applied_id = log.read_timeline_id();
           applied_id.is_ok() && (*applied_id != timeline_id || lacks_confirmation(spool))) {

@@ -293,6 +293,11 @@ SpoolPosition SpoolDatabase::get_position() const {
   return {watermark_.event_count, committed_clock_us_};
 }
 
+uint64_t SpoolDatabase::get_stored_clock_us() const {
+  const std::lock_guard lock(mutex_);
+  return stored_clock_us_;
+}
+
 // Keyed, since the database shows its locks.
 std::set<uint32_t> SpoolDatabase::compute_lock_keys(const std::vector<std::string>& subjects) const {
   std::set<uint32_t> keys;
@@ -383,6 +388,8 @@ void SpoolDatabase::record_position(const Transaction& transaction) {
   const bool is_same_spool = state.spool_id() == watermark_.spool_id;
   watermark_ = {state.spool_id(), std::max(state.event_count(), is_same_spool ? watermark_.event_count : 0)};
   committed_clock_us_ = std::max(state.clock_us(), transaction.is_exclusive() ? 0 : committed_clock_us_);
+  stored_clock_us_ =
+      transaction.is_exclusive() && transaction.has_writes_ ? state.clock_us() : transaction.stored_clock_us_;
   timeline_id_ = state.timeline_id();
   report_outages_ = {state.report_outages().begin(), state.report_outages().end()};
 }

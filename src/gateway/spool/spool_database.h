@@ -67,9 +67,10 @@ class SpoolDatabase {
   void set_dispatcher_stalled(bool is_stalled) { leases_.is_dispatcher_stalled = is_stalled; }
   void update_watermark_file();
   Watermark get_watermark() const;
-  // These three are as of the last transaction, and do not block.
+  // These four are as of the last transaction, and do not block.
   uint64_t get_timeline_id() const;
   SpoolPosition get_position() const;
+  uint64_t get_stored_clock_us() const;  // A transaction without a write does not store its clock.
   std::string get_report_outage(const std::string& destination) const;
   const SpoolKey& get_key() const { return key_; }
   WallTime get_time() const { return WallTime(options_.clock()); }
@@ -133,6 +134,7 @@ class SpoolDatabase {
   std::chrono::steady_clock::time_point disk_error_time_;
   std::optional<TimePoint> call_start_time_;  // Of monitor_call().
   uint64_t committed_clock_us_ = 0;
+  uint64_t stored_clock_us_ = 0;
   uint64_t timeline_id_ = 0;
   std::map<std::string, std::string> report_outages_;
   std::condition_variable connection_released_;

@@ -98,6 +98,26 @@ std::vector<wire::Tombstone> list_selected_erasures(Transaction& transaction,
   return erasures;
 }
 
+std::vector<wire::Tombstone> list_refused_exclusions(Transaction& transaction) {
+  constexpr size_t kExclusionPageSize = 512;
+  std::vector<wire::Tombstone> erasures;
+  for (std::vector<ExclusionRow> rows;
+       !(rows = list_exclusion_rows(transaction, rows.empty() ? 0 : rows.back().number, kExclusionPageSize)).empty();) {
+    for (const ExclusionRow& row : rows) {
+      wire::Exclusion exclusion = row.exclusion.value_or(wire::Exclusion());
+      const std::set<std::string> uids = list_erased_uids(exclusion);
+      const auto is_erased = [&](const std::string& uid) {
+        exclusion.mutable_identifiers()->set_sop_instance_uid(uid);
+        return !transaction.get_tombstones().check_image(exclusion.identifiers()).is_ok();
+      };
+      if (!uids.empty() && std::ranges::all_of(uids, is_erased)) {
+        erasures.push_back(create_tombstone(wire::Tombstone::ERASED_EXCLUSION, row.id, exclusion.time_us()));
+      }
+    }
+  }
+  return erasures;
+}
+
 wire::Tombstone bind_selection(wire::Tombstone selection, uint64_t spool_id) {
   selection.set_id(fmt::format("{}{:016x}", selection.id(), spool_id));
   selection.set_spool_id(spool_id);

@@ -16,6 +16,9 @@ size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombston
 // An ERASED_REQUEST or ERASED_EXCLUSION for each row that an ERASED_SELECTION of `tombstones` covers.
 std::vector<wire::Tombstone> list_selected_erasures(Transaction& transaction,
                                                     std::span<const wire::Tombstone> tombstones);
+// An ERASED_EXCLUSION for each exclusion whose images are all erased. A gateway that lacked their tombstones has stored
+// it. Reads every exclusion.
+std::vector<wire::Tombstone> list_refused_exclusions(Transaction& transaction);
 // Makes an ERASED_SELECTION apply only to this spool. In another one, its value may select another patient.
 wire::Tombstone bind_selection(wire::Tombstone selection, uint64_t spool_id);
 // In place of a SOP instance UID in a tombstone, it stands for all images that have this patient and study.

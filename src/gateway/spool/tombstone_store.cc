@@ -355,6 +355,9 @@ void TombstoneStore::synchronize_spool(Transaction& transaction) {
     apply_batch(transaction, list_selected_erasures(transaction, batch));
     store_batch(transaction, batch);
   }
+  if (std::ranges::count(tombstones, wire::Tombstone::ERASED_IMAGE, &wire::Tombstone::kind) > 0) {
+    apply_batch(transaction, list_refused_exclusions(transaction));
+  }
 }
 
 bool TombstoneStore::has_unstored_tombstones() const {
