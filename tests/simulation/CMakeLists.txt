@@ -84,6 +84,8 @@ twinfer_add_failing_seed(simulated_load_test BacklogAboveTheSpareCapacityWaitsBe
                          "summarize_requests.30s, 60s..succeeded_s, 0.9")
 twinfer_add_failing_seed(simulated_load_test ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat/Mask1Seed0 10
                          "others.succeeded_s, 0.99|summary.timely_scans_per_s")
+add_test(NAME simulated_pause_seed_11 COMMAND simulated_routing_test --gtest_random_seed=11
+         --gtest_filter=*.PausedPairIsNotMistakenForASlowOne/Mask1Seed0)
 add_test(NAME simulated_takeover_seed_6 COMMAND simulated_placement_test --gtest_random_seed=6
          --gtest_filter=*.OtherPairsTakeOverAtOnceOnDemandAndLaterWithoutAny)
 add_test(NAME simulation_one_running_scan_seed_1 COMMAND simulation_test --gtest_random_seed=1
