@@ -21,14 +21,16 @@ from harness.record.rules.outcomes import check_losses, check_outcomes
 from harness.record.rules.priorities import check_priorities
 from harness.record.rules.processes import check_processes
 from harness.record.rules.rechecks import check_rechecks
-from harness.record.rules.results import check_results, check_versions
+from harness.record.rules.results import check_results
 from harness.record.rules.retractions import check_retractions
 from harness.record.rules.statuses import check_statuses
 from harness.record.rules.stores import check_races, check_stores
 from harness.record.rules.uploads import check_uploads
+from harness.record.rules.versions import check_bindings, check_versions
 
 RULES = (
     check_results,
+    check_bindings,
     check_versions,
     check_outcomes,
     check_losses,

@@ -95,7 +95,7 @@ class History:
                 request["views"].append((exchange, view))
                 request |= {
                     "model": view["model"],
-                    "version": view["model_version"],
+                    "version": view["model_version"] or request.get("version"),
                     "accepted_s": parse_time(view["accepted_at"]),
                 }
                 request |= {

@@ -74,12 +74,8 @@ def load_references(program: Program, directory: Path, record: Json) -> dict[str
             seeds[files[version]] |= story_seeds[story]
 
     def load_results(path: Path) -> dict[int, Json]:
-        if not (cache := path.with_suffix(".reference.json")).exists():
-            references = compute_references(program, path, sorted(seeds[path]), directory / f"scans-{path.stem}")
-            cache.write_text(
-                json.dumps({seed: {key: line.get(key) for key in RESULT_KEYS} for seed, line in references.items()})
-            )
-        return {int(seed): result for seed, result in json.loads(cache.read_text()).items()}
+        references = compute_references(program, path, sorted(seeds[path]), directory / f"scans-{path.stem}")
+        return {seed: {key: line.get(key) for key in RESULT_KEYS} for seed, line in references.items()}
 
     with ThreadPoolExecutor(4) as pool:
         results = dict(zip(paths := sorted(set(files.values())), pool.map(load_results, paths), strict=True))

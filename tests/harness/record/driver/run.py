@@ -78,9 +78,11 @@ def run_load(recorder: Recorder, vendor: Vendor, injector: FaultInjector) -> Non
         for function in (vendor.run_changes, partial(run_infer_clients, recorder), partial(run_load_client, recorder))
     ]
     fault_threads = [recorder.start_thread(injector.run_faults) for _ in range(options.simultaneous_fault_count)]
-    end_s = time.time() + options.duration_s
-    while time.time() < end_s:
-        time.sleep(generator.expovariate(options.rate * (3 if int(time.time() / 4) % 5 == 0 else 0.5)))
+    start_s, offset_s = time.time(), 0.0
+    while offset_s < options.duration_s:
+        is_burst = 8 <= offset_s % 20 < 12
+        offset_s += generator.expovariate(options.rate * (3 if is_burst else 0.5))
+        time.sleep(max(start_s + offset_s - time.time(), 0))
         if len(threads := [thread for thread in threads if thread.is_alive()]) < MAX_OPEN_STORY_COUNT:
             stories.append(
                 generator.choices(

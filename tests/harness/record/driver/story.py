@@ -22,6 +22,8 @@ class Story(abc.ABC):
     def __init__(self, recorder: Recorder, number: int) -> None:
         self.recorder, self.deployment, self.number = recorder, recorder.deployment, number
         self.random = random.Random(f"{recorder.options.seed} {number}")
+        # The number of retries and polls varies between runs, and must not change the story's actions.
+        self.retry_random = random.Random(f"retries {recorder.options.seed} {number}")
         self.gateway_index = self.random.randrange(GATEWAY_COUNT)
         self.known_ids: set[str] = set()
         self.operation_count = 0
@@ -36,7 +38,7 @@ class Story(abc.ABC):
 
     def switch_gateway(self) -> None:
         if self.deployment.spool == "postgresql":
-            self.gateway_index = self.random.randrange(GATEWAY_COUNT)
+            self.gateway_index = self.retry_random.randrange(GATEWAY_COUNT)
 
     def repeat_exchange(self, operation: str, send_request: Callable[[str], Json], **fields: Any) -> Json:
         """`send_request` takes a gateway's name. Returns the first response that asks for no retry."""
@@ -59,7 +61,7 @@ class Story(abc.ABC):
             if self.recorder.has_given_up.is_set():
                 raise TimeoutError(f"story {self.number} has no final answer to {operation}")
             self.switch_gateway()
-            time.sleep(self.random.uniform(0.2, 1.5))
+            time.sleep(self.retry_random.uniform(0.2, 1.5))
 
     def send_action(self, action: str, operation: str | None = None, **selector: Any) -> Json:
         return self.repeat_exchange(

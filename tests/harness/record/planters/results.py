@@ -2,6 +2,7 @@
 
 from harness.record.checker.history import History
 from harness.record.planters.registry import find_exchange, find_final_result, find_view, register_planter
+from harness.record.rules.versions import get_submission_start_s, may_be_unbound
 
 for planted_title, change in {
     "a result differs from the reference": lambda view: view["logits_fixed_point"].append(
@@ -94,3 +95,21 @@ def repeat_failure(history: History) -> None:
             and sum(other["status"] == "failed" for _, other in request["views"]) > 1
         ),
     )[2].update(status="pending")
+
+
+@register_planter("a request's version changes")
+def unbind_result(history: History) -> None:
+    find_final_result(history)[2]["model_version"] = None
+
+
+@register_planter("a request has no version without an outage")
+def unbind_new_request(history: History) -> None:
+    _, _, view = find_view(
+        history,
+        lambda request, exchange, view: (
+            exchange is request["views"][0][0]
+            and view["status"] == "pending"
+            and not may_be_unbound(history, request, get_submission_start_s(request))
+        ),
+    )
+    view["model_version"] = None

@@ -1,11 +1,10 @@
-"""Each result equals the reference, has an allowed version and never changes."""
+"""Each result equals the reference, and no outcome changes."""
 
 import struct
 
 from harness.record.checker.expectations import compute_findings
 from harness.record.checker.history import History
-from harness.record.checker.limits import EXCHANGE_DELAY_S, INFINITY, SWITCH_DELAY_S
-from harness.record.checker.model_changes import get_retirement, is_excluded, list_allowed_versions
+from harness.record.checker.limits import EXCHANGE_DELAY_S, INFINITY
 
 
 def check_results(history: History) -> None:
@@ -51,8 +50,6 @@ def check_results(history: History) -> None:
                     outcomes.add(
                         (view["status"], None if request["is_restored"] else view.get("error") or view.get("cause"))
                     )
-            if (view["model_version"], view["model"]) != (request["version"], request["model"]):
-                history.add_violation("B4 G6", "a request's version changes", request["id"], exchange["time_s"])
             if "is_out_of_range" in view:
                 history.counts["results checked"] += 1
                 if not any(history.is_exact(view, request["version"], seed) for seed in request["seeds"]):
@@ -96,44 +93,3 @@ def check_results(history: History) -> None:
                     exchange["start_s"],
                     exchange["time_s"],
                 )
-
-
-def check_versions(history: History) -> None:
-    for request in history.requests.values():
-        start_s = min([item["start_s"] for item in request["sources"]], default=request["accepted_s"])
-        pinned_version = request["sources"] and request["sources"][0].get("scan", {}).get("version")
-        if request["version"] not in (
-            {pinned_version}
-            if pinned_version
-            else list_allowed_versions(history, request["model"], start_s, request["accepted_s"])
-        ):
-            history.add_violation(
-                "B4 C3 G7 V11 O49",
-                "a request has a replaced version",
-                f"{request['id']} of story {request['story']}",
-                start_s - 2,
-                request["accepted_s"],
-            )
-        elif get_retirement(history, request["version"])[1] + SWITCH_DELAY_S < start_s:
-            delay_s = start_s - get_retirement(history, request["version"])[1]
-            history.add_violation(
-                "V13 O51",
-                "a new request gets a retired version",
-                f"{request['id']} of story {request['story']}, {delay_s:.1f} s after the retirement",
-                start_s - 2,
-                request["accepted_s"],
-            )
-        if is_excluded(history, request["model"], request["hospital"], start_s, request["accepted_s"]):
-            history.add_violation(
-                "V15",
-                "a gateway accepts an excluded hospital's scan",
-                f"{request['id']} of story {request['story']}",
-                start_s - 2,
-                request["accepted_s"],
-            )
-        if request.get("status") == "succeeded" and is_excluded(
-            history, request["model"], request["hospital"], start_s, request["end_s"]
-        ):
-            history.add_violation(
-                "C54 V15", "an excluded hospital gets a result", request["id"], start_s - 2, request["end_s"]
-            )
