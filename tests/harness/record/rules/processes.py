@@ -20,7 +20,7 @@ def check_processes(history: History) -> None:
         if event["exit_code"] != 0 or event["time_s"] - event["start_s"] > 20:
             history.add_violation(
                 "C20 G10",
-                "a drain fails or takes too long",
+                "a drain takes too long" if event["exit_code"] == 0 else "a drain fails",
                 f"{event['name']}: exit code {event['exit_code']} after {event['time_s'] - event['start_s']:.0f} s",
                 event["start_s"],
                 event["time_s"],
