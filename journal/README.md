@@ -206,6 +206,9 @@ mechanism's formulas and rules.
 - [Checking the promises on real processes](fault-runs.md)
 - [Checking the promises through gateways](promise-check.md)
 - [Checking the promises of 0.3.0](promise-check-0-3.md)
+- [The record checker, and why the earlier promise check stays](record-checker.md)
+- [The promises that the record checker cites](record-promises.md)
+- [Runs of the record checker](record-runs.md)
 - [Gateway and database failover on separate machines](gateway-failover.md)
 - [Which test covers each fault of 0.1.0](fault-coverage.md)
 - [Testing what one server receives](privacy-test.md)

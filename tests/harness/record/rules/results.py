@@ -50,7 +50,7 @@ def check_results(history: History) -> None:
                     outcomes.add(
                         (view["status"], None if request["is_restored"] else view.get("error") or view.get("cause"))
                     )
-            if "is_out_of_range" in view:
+            if "is_out_of_range" in view or (view["status"] == "succeeded" and "report" not in view):
                 history.counts["results checked"] += 1
                 if not any(history.is_exact(view, request["version"], seed) for seed in request["seeds"]):
                     history.add_violation(
