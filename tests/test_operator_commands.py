@@ -197,36 +197,45 @@ def export_edited_ledger(cluster, statement, export):
     cluster.run_twinfer("ledger", "export", data_directory, "--output", export)
 
 
-def test_a_pair_that_loses_both_disks_gets_its_ledger_back(start_cluster, run_twinfer, tmp_path):
+def test_a_pair_that_loses_both_ledgers_gets_them_back_without_a_failed_attempt(start_cluster, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 5)
     names = get_server_names(0)
 
-    def count_bundles(path):
+    def read_bundle_ids(path):
         with (
             contextlib.suppress(sqlite3.OperationalError),
             contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database,
         ):
-            return database.execute("SELECT count(*) FROM consumed_bundles").fetchone()[0]
+            return set(database.execute("SELECT bundle_id FROM consumed_bundles"))
+        return set()
 
-    with start_cluster(pairs=2, dealers=1, round_trip_ms=0) as cluster:
-        directories = [cluster.get_node_directory(name) / "data" for name in names]
+    with start_cluster(pairs=2, dealers=1, round_trip_ms=200) as cluster:
+        ledgers = [cluster.get_node_directory(name) / "data/ledger.sqlite" for name in names]
+
+        def infer_scans(path, *flags):
+            run_twinfer("infer", path, "--cluster", cluster.file, "--model", "linear", "--deadline-s", 60, *flags)
+
         cluster.publish_model(model)
-        cluster.stop_nodes(get_server_names(1), signal.SIGTERM)
-        run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear")
-        cluster.restart_nodes(get_server_names(1))
-        # Party 1 stays without a copy, so its records must come through its partner.
-        wait_until(
-            lambda: (
-                count_bundles(cluster.get_node_directory("pair1-party0") / f"data/ledger.sqlite.{names[0]}.copy") == 5
-            ),
-            60,
-        )
-        cluster.stop_nodes([*names, "pair1-party1"], signal.SIGKILL)
-        for directory in directories:
-            shutil.rmtree(directory)
+        # Party 1 has no copy, so its records must come through its partner.
+        cluster.stop_nodes(["pair1-party1"], signal.SIGTERM)
+        infer_scans(scans)
+        bundle_ids = read_bundle_ids(ledgers[0])
+        copy = cluster.get_node_directory("pair1-party0") / f"data/ledger.sqlite.{names[0]}.copy"
+        wait_until(lambda: read_bundle_ids(copy) >= bundle_ids, 60)
+        cluster.stop_nodes(names, signal.SIGKILL)
+        for path in [path for ledger in ledgers for path in ledger.parent.glob("ledger.sqlite*")]:
+            path.unlink()
+        cluster.send_signal(["pair1-party0"], signal.SIGSTOP)
         cluster.restart_nodes(names)
-        wait_until(lambda: [count_bundles(directory / "ledger.sqlite") for directory in directories] == [5, 5], 60)
-    assert json.loads(run_twinfer("audit", *directories, "--json").stdout)["consumed_bundle_count"] == 5
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            batch = executor.submit(infer_scans, write_scans(tmp_path / "batch", 100), "--concurrency", 12)
+            wait_until(lambda: read_bundle_ids(ledgers[0]), 60)
+            cluster.send_signal(["pair1-party0"], signal.SIGCONT)  # So the records arrive during the scans.
+            wait_until(lambda: all(read_bundle_ids(ledger) >= bundle_ids for ledger in ledgers), 120)
+            batch.result()
+        assert [cluster.get_metric(name, "twinfer_failed_attempts_total") for name in names] == [0, 0]
+    report = json.loads(run_twinfer("audit", *(ledger.parent for ledger in ledgers), "--json").stdout)
+    assert report["consumed_bundle_count"] >= len(bundle_ids) + 100 >= 105
 
 
 def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster, run_twinfer, tmp_path):

@@ -23,7 +23,7 @@ The missing test of a waiting output share found one more gap: the engine compar
 **Rejected.** Recording every allocation of the planner would cover all of a plan, but needs a global `operator new`, and would include reference counts and shared caches, which change. Checking a gate's instructions at each tile
 repeats the sum hundreds of times per scan. Checking the code after each batch would double a small model's arithmetic.
 
-**Limit.** No program can exclude a flip. Take the last instruction that checks a value which the result depends on: the value is used after it, and can flip in between. The changed share is a valid
+**Left.** A flip within a task stays open: repeating each task would find most, and was rejected for its cost. No program can exclude every flip. Take the last instruction that checks a value which the result depends on: the value is used after it, and can flip in between. The changed share is a valid
 share of another result, so no later party can tell. Repeating each task or authenticating the shares moves that last instruction, at twice the cost, and keeps it. Also unchecked are smaller things that wait: the vectors that the closures of linear steps own,
 pointers, the executable's constants, libraries, and up to 1 s of results after a flip in the code. Canaries find such a fault if it lasts.
 

@@ -7,7 +7,9 @@
 **Cause.** Only the pair's two servers held them.
 
 **Fix.** Every 5 s, a server runs the session's catch-up between its ledger and a copy on the next server of its operator, `ledger.sqlite.NAME.copy`. The catch-up goes both ways, so an empty disk gets its records back, and exports and audits are unchanged.
-A process starts its rounds after its first session's catch-up, so that after the loss of one disk only the partner sends the records. If a round restores any, the server ends its session, and the next one gives them to the partner.
+A process starts its rounds after its first session's catch-up, so that after the loss of one disk only the partner sends the records. If a round restores any, the server drains its session, and the next one gives them to the partner.
+
+**What failed.** The first form ended that session at once, which failed accepted attempts (found by the recorded promise check, run by a model). It also took the server's name from the request instead of the certificate (found by an independent reviewer, a model).
 
 | Rejected | Why |
 |---|---|
@@ -19,4 +21,4 @@ A process starts its rounds after its first session's catch-up, so that after th
 
 **Cost.** Twice the ledger's disk space. One connection per server in 5 s, and one sync at the holder if there are new records.
 
-**Test.** `test_a_pair_that_loses_both_disks_gets_its_ledger_back`.
+**Test.** `test_a_pair_that_loses_both_ledgers_gets_them_back_without_a_failed_attempt`.

@@ -124,6 +124,9 @@ void ModelService::handle_message(uint64_t peer_id, transport::Message message) 
 
 Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& request, Buffer payload) {
   const identity::Identity& peer = peers_.at(peer_id).connection->get_peer();
+  if (request.has_ledger_exchange() && request.ledger_exchange().server_name() != peer.name) {
+    return make_error(ErrorCode::kPermissionDenied, "{} may only copy its own ledger", peer.to_string());
+  }
   if ((request.has_usage_cursor() || request.has_failed_checks() || request.has_ledger_exchange()) &&
       peer.role == identity::Role::kServer && handle_server_request_) {
     handle_server_request_(

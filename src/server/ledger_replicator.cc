@@ -104,7 +104,7 @@ void LedgerReplicator::finish_round(const Status& status) {
                 status.get_error().message);
   }
   if (round_ != nullptr && round_->exchange && round_->exchange->has_received_records()) {
-    spdlog::warn("restored ledger records from the copy on another server");
+    spdlog::warn("restored ledger records from the copy on another server; draining the session for a new catch-up");
     loop_.post(lifetime_.bind_callback([this] { callbacks_.on_restored(); }));
   }
   round_.reset();

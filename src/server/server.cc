@@ -77,8 +77,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
            .on_restored =
                [this] {
                  if (session_ != nullptr) {
-                   session_->end_session(
-                       make_error(ErrorCode::kUnavailable, "the partner must copy restored ledger records"));
+                   session_->start_draining();  // The next session gives the records to the partner.
                  }
                }}),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),

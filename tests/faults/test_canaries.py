@@ -163,6 +163,7 @@ def test_a_gateway_judges_a_single_pair_by_its_first_canary(twinfer_binary, run_
             assert gateway.send_request("/v1/canaries").json["verdicts"] == []
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write the memory of an undumpable process")
 def test_a_node_stops_after_a_bit_flip_in_its_machine_code(start_cluster):
     with start_cluster(dealers=1) as cluster:
         process = Path(f"/proc/{cluster.read_processes()['dealer0']['pid']}")

@@ -262,7 +262,12 @@ TEST_F(SimulationTest, AFlippedBitInAScansTensorsGivesNoWrongResult) {
   }
 }
 
-TEST_F(SimulationTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
+// The parameter selects the guard chunks, which only the generation reads.
+class DraftCorruptionTest : public SimulationTest, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(BothKindsOfChunks, DraftCorruptionTest, ::testing::Bool());
+
+TEST_P(DraftCorruptionTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
   scenario_.dealer_count = 0;
   scenario_.server.pool_bundle_count = 1;
   start_simulation();
@@ -270,7 +275,8 @@ TEST_F(SimulationTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
     get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
   }
   const ServerProcess& leader = *get_node(0).process;
-  const auto chunk_byte_counts = leader.server->get_catalog().get_versions().begin()->second->plan->chunk_byte_counts;
+  const auto layout = leader.server->get_catalog().get_versions().begin()->second->plan->pair_bundle;
+  const auto& chunk_byte_counts = GetParam() ? layout->guard_chunk_byte_counts : layout->chunk_byte_counts;
   bool is_flipped = false;
   // At the start of a bundle's last job, in the largest chunk of either role.
   simulation_->get_environment().edit_payload = [&](const std::string& sender, const std::string& header,
@@ -299,6 +305,9 @@ TEST_F(SimulationTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
   simulation_->get_environment().edit_payload = nullptr;
   EXPECT_TRUE(is_flipped);
   EXPECT_EQ(count_successes(), 4);
+  // A wrong guard bit changes a product by one unit, which few results show.
+  require_promise(promise::kExact, get_node(0).ledger->contents.get_watermarks()->size() > 1,
+                  "the session has outlasted a damaged bundle");
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
