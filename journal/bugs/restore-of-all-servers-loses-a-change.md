@@ -15,7 +15,7 @@ That number is in the claim's unused version id. A new kind or field would make 
 **Regression.** An independent tester (a model) showed with `renewal_stops_surviving_pair` that a pair that had missed only a renewal refused every hospital. A renewal, or a list that only adds hospitals,
 now keeps the announced sequence. `AClaimSuspendsOnlyAServerWhoseRestrictionAdmitsAnExcludedHospital` shows it.
 
-**Cost.** A hospital sees when a model was last restricted. A server that has missed an exclusion refuses the model until it has copied it, where it served the former list. That includes a pair that survives alone.
+**Cost.** Hospitals and other vendors see when a model was last restricted. A server that has missed an exclusion refuses the model until it has copied it, where it served the former list. That includes a pair that survives alone.
 The answers to polls of a restricted name have one more record.
 
 **What no fix can cover.** The time until a gateway that has used the name reaches a restored server, in which a renewal can also give the former list a higher sequence, and a name that no gateway uses. The restored servers and the hospital then have the same bytes as in a history without
