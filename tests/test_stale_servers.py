@@ -86,6 +86,13 @@ def infer_scan(cluster, scan, hospital, *flags):
     return run_command(cluster, "infer", scan, "--model", "chest", "--json", *credentials, *flags, check=False)
 
 
+def infer_version(cluster, scan, *flags):
+    """Returns the version of hospital0's result."""
+    line = json.loads(infer_scan(cluster, scan, "hospital0", "--deadline-s", 60, *flags).stdout)
+    assert line["status"] == "succeeded", line
+    return line["model_version"]
+
+
 def test_a_restored_pair_copies_no_share_of_an_owner_that_it_rejects(start_cluster, models, scan, tmp_path):
     with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
         version = restore_pair_after_transfer(cluster, models, tmp_path, is_recorded=False)
@@ -113,7 +120,7 @@ def test_a_restored_pair_adopts_the_new_owner(start_cluster, models, scan, tmp_p
         wait_until(lambda: all(path.exists() for path in paths), 120)
         assert b"successor" in (get_model_directory(cluster, "pair1-party0") / "chest.owner").read_bytes()
         cluster.stop_nodes(get_server_names(0), signal.SIGTERM)
-        assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
+        assert infer_version(cluster, scan) == version
         assert infer_scan(cluster, scan, "hospital1", "--deadline-s", 5).returncode != 0
 
 
@@ -138,7 +145,7 @@ def test_a_gateway_shows_restored_servers_that_they_lack_a_restriction(start_clu
         assert infer_scan(cluster, scan, "hospital1", "--version", version, "--deadline-s", 5).returncode != 0
 
         run_command(cluster, "model", "restrict", "chest", "--hospitals", "hospital0")
-        assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
+        assert infer_version(cluster, scan) == version
         denial = infer_scan(cluster, scan, "hospital1")
         assert "does not allow hospital" in denial.stdout + denial.stderr
 
@@ -208,7 +215,7 @@ def test_publication_restores_each_lost_version_of_the_file(start_cluster, model
         cluster.restart_node("pair0-party1")
         run_command(cluster, "model", "publish", models[0])
         for flags, version in [((), versions[0]), (("--version", versions[1]), versions[1])]:
-            assert json.loads(infer_scan(cluster, scan, "hospital0", *flags).stdout)["model_version"] == version
+            assert infer_version(cluster, scan, *flags) == version
 
 
 def test_publication_restores_no_version_that_a_former_owner_has_retired(start_cluster, models, scan):
@@ -224,7 +231,7 @@ def test_publication_restores_no_version_that_a_former_owner_has_retired(start_c
         shutil.rmtree(get_model_directory(cluster, "pair0-party1"))
         cluster.restart_node("pair0-party1")
         assert retired_version not in run_command(cluster, "model", "publish", models[0], *flags).stderr
-        assert json.loads(infer_scan(cluster, scan, "hospital0").stdout)["model_version"] == version
+        assert infer_version(cluster, scan) == version
 
 
 def test_status_fails_if_no_server_has_the_active_share(start_cluster, models):
