@@ -90,8 +90,8 @@ struct RequestRecord {
   bool is_range_unchecked = false;          // With kSucceeded. A release before 0.3.0 has stored the result.
   Error error{};                            // With kFailed.
   bool has_lost_success = false;            // It had succeeded before a restore made it pending again.
-  // With kPending: no server could name the active version at the acceptance. `version` has only decoded the input, and
-  // is not reported. The dispatcher binds the request before its first attempt.
+  // No server could name the active version at the acceptance. `version` has only decoded the input, and
+  // is not reported. The dispatcher binds the request before its first attempt, unless it fails earlier.
   bool is_unbound = false;
 };
 

@@ -174,6 +174,15 @@ TEST_F(DispatcherTest, AnUnboundRequestKeepsItsVersionIfTheNamesResolutionFails)
   EXPECT_EQ(outcomes_[0].version->id, models_[0].version->id);
 }
 
+TEST_F(DispatcherTest, ARequestThatTimesOutInACutStaysUnbound) {
+  set_isolated(true);
+  request_timeout_ = 5s;
+  const RequestId id = submit_unbound_request();
+  loop_.run_for(20s);
+  EXPECT_EQ(count_outcomes(RequestState::kFailed), 1);
+  EXPECT_TRUE(spool_->read_request(id)->is_unbound);
+}
+
 TEST_F(DispatcherTest, VersionsWithOtherLabelsOrThresholdsHaveAnotherInterface) {
   const model::Manifest& manifest = models_[0].version->manifest;
   std::array<model::Manifest, 3> changed = {manifest, manifest, manifest};

@@ -62,7 +62,7 @@ FINAL_STATUSES = {
 
 
 def is_unbound(body: Json) -> bool:
-    return body.get("status") == "pending" and body["model_version"] is None
+    return body.get("status") in ("pending", "failed") and body["model_version"] is None
 
 
 def is_tensor_timeout(scan: Scan, exchange: Json) -> bool:
@@ -251,8 +251,12 @@ class PromiseChecker:
 
     def check_one_version(self) -> Iterator[str]:
         for scan in self.record.scans:
-            # A pending request that was accepted in an outage names no version until it is bound.
-            bodies = itertools.dropwhile(is_unbound, (response["body"] for response in scan.list_responses()))
+            # A request that was accepted in an outage names no version until it is bound. If it fails earlier, only
+            # its report names one.
+            responses = scan.list_responses()
+            if any(is_unbound(response["body"]) for response in scan.list_outcomes()):
+                responses = [each for each in responses if each not in scan.reports or each in scan.list_results()]
+            bodies = itertools.dropwhile(is_unbound, (response["body"] for response in responses))
             if len(versions := {str(body["model_version"]) for body in bodies}) > 1:
                 yield f"scan {scan.index} has the versions {sorted(versions)}"
 
