@@ -451,7 +451,7 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
       .is_range_unchecked = RequestState(stored->state()) == RequestState::kSucceeded && !stored->has_is_out_of_range(),
       .error = {ErrorCode(stored->error_code()), stored->error_message()},
       .has_lost_success = stored->has_lost_success(),
-      .is_unbound = stored->is_unbound() && RequestState(stored->state()) == RequestState::kPending};
+      .is_unbound = stored->is_unbound() && RequestState(stored->state()) != RequestState::kSucceeded};
   if (stored->is_outcome_lost() && record.state == RequestState::kFailed) {
     record.error.message += "; the spool may be a restored copy, so an earlier result of this request remains valid";
   }
