@@ -176,7 +176,8 @@ Json explain_request(const FoundRequest& request, const Outages& outages, const 
                       {"accepted_at", format_unix_time(stored.acceptance_time_us())}};
   explanation.update(describe_source(stored.origin().client_name(), stored.origin().identifiers()));
   if (const auto id = ModelVersionId::parse_bytes(stored.version_id()); id.is_ok()) {
-    explanation["model_version"] = stored.is_unbound() && RequestState(stored.state()) != RequestState::kSucceeded ? Json() : Json(id->to_hex());
+    explanation["model_version"] =
+        stored.is_unbound() && RequestState(stored.state()) != RequestState::kSucceeded ? Json() : Json(id->to_hex());
   }
   if (const auto id = RequestId::parse_bytes(stored.superseding_id()); id.is_ok()) {
     explanation["superseded_by"] = id->to_hex();
