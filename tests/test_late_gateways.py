@@ -98,6 +98,28 @@ def test_erased_image_that_is_skipped_during_the_wait_leaves_no_exclusion(site):
     assert [count_matches(site.late, name) for name in ("ERASED", "KEPT")] == [0, 1]
 
 
+def test_late_gateways_watermark_repeats_no_declared_restore(site):
+    def read_event_count(gateway):
+        return int((gateway.data_directory / "spool.watermark").read_text().split()[1])
+
+    def count_restores():
+        return site.late.config_file.with_name("log").read_text().count("counts as a restored copy")
+
+    restore_snapshot = take_snapshot(site.late)
+    for _ in range(20):
+        submit_scan(site.late)
+    wait_until(lambda: read_event_count(site.late) >= read_event_count(site.early) + 20, 60)
+    site.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=False)
+    run_spool_command(site.early, "mark-restored")
+    site.cluster.restart_nodes(["gateway1", "gateway0"])
+    assert count_restores() == 0
+
+    site.cluster.kill_node("gateway1")
+    restore_snapshot(includes_watermark=False)
+    wait_until(lambda: count_restores() > 0, 60)  # An undeclared restore is still recognised.
+
+
 def test_wait_for_a_gateway_does_not_count_against_a_timeout(site):
     site.cluster.kill_node(SERVER)
     request_id = submit_scan(site.late, "?priority=backfill")

@@ -130,6 +130,17 @@ def test_replay_of_a_cancelled_or_dropped_image_gets_a_report_only_by_a_later_ac
     assert deliver_reports(gateway) == ["CANCELLED", "DROPPED", "KEPT"]
 
 
+def test_restore_repeats_no_report_that_had_left_before_its_cancellation(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="CANCELLED")])
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(gateway) == ["CANCELLED"]
+    assert gateway.send_request("/v1/requests/cancel", json.dumps({"patient_id": "CANCELLED"})).status == 200
+    restore_spool(gateway, backup_directory)
+    assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": 0}
+    assert (deliver_reports(gateway), len(gateway.pacs.find_reports(scan))) == (["CANCELLED"], 1)
+
+
 def test_later_exclusion_of_an_erased_study_outlasts_a_restart(gateway):
     store_scan(gateway, lateral := create_scan(PatientID="ERASED", ViewPosition="LL"))
     gateway.run_requests_command("erase", "--patient-id", "ERASED")

@@ -23,6 +23,19 @@ unknown id and a release of holds get 503, which names the gateway. New scans ar
 **What failed.** A test killed both gateways within 250 ms of a registration, so the other one's file lacked it. That is the remaining limit: no running gateway can await
 one that is in neither the backup nor its own file.
 
+**Faults of the first version,** which an independent tester of the fix (a model) found, each with a test in the same file:
+
+| Fault | Fix |
+|---|---|
+| Two gateways with one certificate confirmed for each other | A registration has the random id in `TOMBSTONE_FILE.id`. A gateway that has lost its files leaves a registration that the next restore awaits |
+| The wait used up the restored requests' timeouts, and they failed without an attempt | They start again when the wait ends. Each row is changed when it is claimed or would expire, since one update of all could exceed the database's timeout |
+| A cancellation during the wait turned a logged success into a failure | The log also applies to a failed request, which then answers 410 |
+| An erased image that was skipped during the wait kept its exclusion | A tombstone that the spool lacked erases the exclusions whose images are all erased |
+| The list of lost requests looked complete during the wait | It answers 503 |
+| The late gateway's watermark marked the restore again, which held the new scans' reports | The watermark has the time of the last restore that its gateway has seen, and a later one explains the missing events |
+
+During the wait, an erased image that the backup lacks is evaluated and then erased, and its report cannot be released.
+
 **Cost.** After a restore, a stopped or renamed gateway withholds every restored result until it starts or is removed. One more read per second and gateway. `find` still lists
 a restored request meanwhile, since an administrator needs it.
 

@@ -11,6 +11,9 @@
 
 **Rejected.** The clock file alone would miss `cp -a` over both the spool and the tombstones' directory, which the ctime finds.
 
+**What failed.** The first version saved the clock of the last transaction, which one without a write does not store. An independent tester (a model) saw 2 to 5 of 12 starts count as a
+restore. The file now has the stored clock, and the test has 12 starts.
+
 **Left.** `chown` without a change of the mode leaves the evidence of that `cp -a`, and still holds the reports.
 
 **Cost.** One unsynced write per second. A copy over both directories that preserves the mtime goes unnoticed if `chmod` follows it, as a snapshot does.

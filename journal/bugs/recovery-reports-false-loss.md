@@ -8,4 +8,6 @@
 
 **Fix.** It expects one if the record has a delivery without an outcome. Only a record from before format 5, which lists none, keeps the former rule.
 
-**Test.** `test_recovery_lists_no_loss_for_a_pending_request_without_a_destination`, which replaces the script.
+An independent tester (a model) suspected the reverse mistake, which a test confirmed: a request that a retraction had withdrawn lost its held reports without a notice. Its open deliveries now decide too.
+
+**Tests.** `SpoolRecoveryTest.RetractedRequestKeepsItsUndeliveredReport`, and `test_recovery_lists_no_loss_for_a_pending_request_without_a_destination`, which replaces the script.

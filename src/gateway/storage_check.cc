@@ -12,7 +12,7 @@ bool is_directory_created_at_start(const std::filesystem::path& directory, const
   std::error_code error;
   const std::filesystem::path relative_path =
       std::filesystem::absolute(options.data_directory, error).lexically_normal().lexically_relative(directory);
-  return directory == "/var/lib/twinfer/tombstones" || directory == "/var/log/twinfer/gateway" ||
+  return directory == "/var/lib/twinfer/tombstones" || directory.parent_path() == "/var/log/twinfer" ||
          (!relative_path.empty() && *relative_path.begin() != "..");
 }
 

@@ -386,7 +386,8 @@ void SpoolDatabase::record_position(const Transaction& transaction) {
   const wire::SpoolState& state = transaction.get_state();
   // Concurrent transactions return in any order.
   const bool is_same_spool = state.spool_id() == watermark_.spool_id;
-  watermark_ = {state.spool_id(), std::max(state.event_count(), is_same_spool ? watermark_.event_count : 0)};
+  watermark_ = {state.spool_id(), std::max(state.event_count(), is_same_spool ? watermark_.event_count : 0),
+                state.restore_time_us()};
   committed_clock_us_ = std::max(state.clock_us(), transaction.is_exclusive() ? 0 : committed_clock_us_);
   stored_clock_us_ =
       transaction.is_exclusive() && transaction.has_writes_ ? state.clock_us() : transaction.stored_clock_us_;
@@ -515,6 +516,11 @@ bool SpoolDatabase::load_state() {
   idle_time_us_ = transaction_.advance_clock();
   wire::SpoolState& state = transaction_.state_;
   const bool is_other_spool = watermark.spool_id != 0 && state.spool_id() != watermark.spool_id;
+  // A restore that this gateway has not seen explains the missing events, unless it still counts as a complete copy.
+  if (!is_other_spool && transaction_.connection_->is_shared() && state.restore_time_us() > watermark.restore_time_us &&
+      (state.is_replay_expected() || !state.is_restore_open())) {
+    state.set_event_count(std::max(state.event_count(), watermark.event_count));
+  }
   if (is_other_spool || state.event_count() < watermark.event_count) {
     transaction_.versions_.clear();
     leases_.renewal_deadline_us = 0;

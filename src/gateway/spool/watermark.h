@@ -10,6 +10,7 @@ namespace twinfer::gateway {
 struct Watermark {
   uint64_t spool_id = 0;  // 0 if the gateway has seen no spool.
   uint64_t event_count = 0;
+  int64_t restore_time_us = INT64_MAX;  // Of that spool's last restore. The files of earlier releases lack it.
 
   bool operator==(const Watermark&) const = default;
 };
