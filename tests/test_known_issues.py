@@ -59,6 +59,7 @@ FIXED_SLOW_SCRIPTS = {
     "publication_stops_dealers",
     "publication_to_many_pairs_makes_no_progress",
     "republication_omits_active_version",
+    "result_changes_server_timing",
     "silent_clients_exclude_other_hospitals",
     "slow_client_never_gets_masks",
     "slow_uploads_exclude_other_hospitals",

@@ -77,13 +77,23 @@ Result<HttpResponse> handle_search(const RouteContext& context, HttpRequest& req
 Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches_to_change(context, request, "cancel"));
   matches.exclusions.clear();
-  std::erase_if(matches.requests,
-                [](const FoundRequest& match) { return !match.is_pending() && match.reports.empty(); });
+  TombstoneBatch finished_requests;  // A backup may have their reports as undelivered.
+  std::erase_if(matches.requests, [&](const FoundRequest& match) {
+    const bool is_finished = !match.is_pending() && match.reports.empty();
+    if (is_finished && match.stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+      finished_requests.push_back(create_cancellation(match.id, ""));
+    }
+    return is_finished;
+  });
   TWINFER_RETURN_IF_ERROR(apply_change(context, request, "cancel", matches, [&] {
     return cancel_requests(context.spool.get_database(), matches,
                            make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", request.caller.name),
                            request.receipt);
   }));
+  if (!finished_requests.empty()) {
+    TWINFER_RETURN_IF_ERROR(
+        context.spool.get_database().get_tombstones().add_tombstones(std::span(&finished_requests, 1)));
+  }
   return make_matches_response(context, matches);
 }
 
