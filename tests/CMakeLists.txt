@@ -23,6 +23,8 @@ twinfer_add_expected_failure(model_test APublicationRestoresALostShareAfterTheRe
                              "Value of: restore_to")
 twinfer_add_expected_failure(gateway_test AScanLateInACutGetsAnActiveVersionWithAnotherInput
                              "models_.1..version->id")
+twinfer_add_expected_failure(gateway_test HearsTheFirstRefusalOfASerialReceiverThatDiscardsIt
+                             "take_late_refusals")
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault
                              "values: fleet.run_scans")
 twinfer_add_expected_failure(transport_test FollowsALosslessPathOfNinetyPercentOfTheRate

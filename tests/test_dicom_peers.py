@@ -17,7 +17,7 @@ from pynetdicom.dimse_messages import C_STORE_RSP
 from pynetdicom.dimse_primitives import C_STORE
 from small_models import compile_linear_model
 from test_gateway_resends import INELIGIBLE
-from test_report_delivery import block_reports
+from test_report_delivery import block_reports, queue_reports
 
 PENDING = 0xFF00
 # 127.0.0.1, in more characters than DCMTK's field for an address has.
@@ -164,13 +164,32 @@ def test_slow_releases_delay_no_report(gateway, max_association_count):
         time.sleep(0.6)  # Above the time after which an idle association is released.
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each unanswered report occupies an association until its timeout")
 def test_many_unanswered_reports_delay_no_other(gateway):
     block_reports(gateway.pacs, "UNANSWERED")
-    gateway.store_scans([create_scan(seed, PatientID="UNANSWERED") for seed in range(14)])
-    wait_until(lambda: len(gateway.pacs.offered_reports) >= 14)
+    queue_reports(gateway, [create_scan(seed, PatientID="UNANSWERED") for seed in range(14)])
+    wait_until(lambda: len(gateway.pacs.offered_reports) >= 14, 60)
     gateway.store_scans([scan := create_scan()])
-    gateway.pacs.wait_for_report(scan, timeout_s=3)
+    gateway.pacs.wait_for_report(scan)
+    assert gateway.get_metric('destination_attempts_total{destination="pacs",outcome="failed"}') == 0  # No timeout.
+
+
+class DelayedReportError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=DelayedReportError, reason="each occupies an association until its timeout")
+def test_unanswered_reports_of_many_patients_delay_no_other(gateway):
+    def select_status(report):
+        gateway.pacs.is_released.wait(0 if report.PatientID == "OTHER" else 300)
+        return SUCCESS
+
+    gateway.pacs.select_status = select_status
+    queue_reports(gateway, [create_scan(seed, PatientID=f"UNANSWERED{seed}") for seed in range(15)])
+    wait_until(lambda: len(gateway.pacs.offered_reports) >= 15, 120)
+    gateway.store_scans([scan := create_scan(PatientID="OTHER")])
+    gateway.pacs.wait_for_report(scan, 120)
+    if gateway.get_metric('destination_attempts_total{destination="pacs",outcome="failed"}') > 0:
+        raise DelayedReportError
 
 
 def test_ecdsa_certificate_serves_tls_1_2(start_cluster, tmp_path):

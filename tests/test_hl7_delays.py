@@ -13,9 +13,12 @@ from harness.dicom_peers import reserve_port
 from hl7_receiver import Hl7Receiver, list_observations
 from mock_pacs import SUCCESS, MockPacs, create_scan, start_reporting_gateway
 from test_destinations import describe_peer, format_destinations
+from test_gateway_corrections import reject_associations
 from test_hl7 import get_states, list_settings, model, wait_for_status
 
 __all__ = ["model"]
+
+VIEWER_OUTAGE_METRIC = 'destination_attempts_total{destination="viewer",outcome="no_association"}'
 
 
 @pytest.fixture
@@ -107,26 +110,22 @@ def test_gateway_without_the_pacs_adds_no_delay_to_a_message(run_twinfer, start_
         wait_for_status(gateway, scan, "hl7", "delivered")
 
 
-class SpoolIsFullError(Exception):
-    pass
-
-
-def store_unless_full(gateway, scan):
-    with gateway.open_association() as association:
-        response = association.send_c_store(scan)
-    if "the spool is full" in response.get("ErrorComment", ""):
-        raise SpoolIsFullError
-    return response.Status == SUCCESS
-
-
-@pytest.mark.xfail(strict=True, raises=SpoolIsFullError, reason="all destinations share spool_limit_mib")
-def test_destination_that_is_down_makes_the_gateway_refuse_no_scan(run_twinfer, start_cluster, tmp_path):
-    viewer = describe_peer("viewer", reserve_port(), outputs=["overlay"])
-    settings = ["spool_limit_mib=1", format_destinations(viewer)]
+@pytest.mark.parametrize("allows_retrieval", [True, False], ids=["get", "no_get"])
+def test_destination_that_is_down_makes_the_gateway_refuse_no_scan(
+    run_twinfer, start_cluster, tmp_path, request, allows_retrieval
+):
+    viewer = MockPacs(64)
+    request.addfinalizer(viewer.server.shutdown)
+    peer = describe_peer("viewer", viewer.server.server_address[1], outputs=["overlay"])
+    settings = ["spool_limit_mib=1", format_destinations(peer)]
+    scans = [create_image_dataset(np.random.default_rng(seed).integers(0, 256, (200, 200)), 8) for seed in range(32)]
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings) as gateway:
-        scans = [
-            create_image_dataset(np.random.default_rng(seed).integers(0, 256, (200, 200)), 8) for seed in range(32)
-        ]
-        for scan in scans:
-            wait_until(lambda scan=scan: store_unless_full(gateway, scan), 60)
-            gateway.pacs.wait_for_report(scan)
+        if allows_retrieval:
+            gateway.pacs.allow_retrieval()
+        with reject_associations(viewer):
+            for scan in scans:
+                gateway.store_scans([scan])
+                wait_for_status(gateway, scan, "pacs", "delivered")
+                wait_until(lambda: gateway.get_metric(VIEWER_OUTAGE_METRIC) > 0, 120)
+        contrasts = [viewer.wait_for_report(scan, 120).pixel_array[:200, :200].std() for scan in scans]
+    assert (min(contrasts) > 0.8 * max(contrasts)) == allows_retrieval  # A reduction averages the noise.

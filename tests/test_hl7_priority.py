@@ -19,7 +19,7 @@ from hl7_receiver import (
     list_observations,
     validate_message,
 )
-from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import Dataset, uid
 from small_models import compile_linear_model
 from spool_operations import SKIPPED, end_restore, refuse_all_reports, send_scan
@@ -155,6 +155,16 @@ def test_stat_result_that_is_released_without_the_query_states_and_keeps_its_pri
     wait_until(lambda: site.gateway.send_request(path, method="POST").status == 200, 120)
     assert get_priority(site.read_message(positive)) == "S"
     wait_until(lambda: site.find_request(positive).get("recheck", {}).get("is_orphaned"), 120)
+    assert site.send_retake() == "S"
+
+
+def test_stat_is_repeated_after_a_recheck_that_preceded_its_image(private_site):
+    site = private_site
+    site.queue_image(positive := site.create_image("positive"))
+    wait_until(lambda: site.find_request(positive).get("recheck", {}).get("is_orphaned"), 120)
+    site.gateway.pacs.select_status = lambda _: OUT_OF_RESOURCES  # So no recheck follows the delivery.
+    site.restart_gateway(r"recheck_interval_s = .*", "recheck_interval_s = 86400")
+    assert get_priority(site.release_image(positive)) == "S"
     assert site.send_retake() == "S"
 
 
@@ -308,7 +318,44 @@ def test_order_that_only_the_pacs_changes_raises_an_alert(site):
     positive = site.send_first_image(AccessionNumber="A1")
     site.index.move_study(site.study_uid, AccessionNumber="A2")
     acknowledge_alert(site, positive, "another order")
+    site.index.move_study(site.study_uid, AccessionNumber="A3")
+    acknowledge_alert(site, positive, "another order")
+    site.index.move_study(site.study_uid, PatientID="MERGED")
+    acknowledge_alert(site, positive, "under its patient")
     assert not site.receiver.find_retractions(positive)
+
+
+def test_result_is_retracted_although_its_correction_into_another_order_has_no_message(site):
+    original = site.read_message(positive := site.send_first_image(AccessionNumber="A1"))
+    site.queue_image(change_scan(positive, AccessionNumber="A2", PatientID="NOT-IN-THE-PACS"))
+    run_command(site.gateway, "cancel", request_id=site.find_request(positive)["request_id"])
+    site.index.move_study(site.study_uid, AccessionNumber="A2")
+    check_retraction(site, original)
+
+
+def test_move_to_another_study_of_one_placer_order_retracts_nothing(site):
+    positive = site.send_first_image(PlacerOrderNumberImagingServiceRequest="PL1")
+    site.index.move_study(site.study_uid, StudyInstanceUID=(study_uid := uid.generate_uid()))
+    site.send_image(change_scan(positive, StudyInstanceUID=study_uid))
+    wait_for_queued_retractions(site)
+    assert not site.receiver.find_retractions(positive)
+
+
+def test_result_is_retracted_after_a_late_refusal_of_its_correction(private_site):
+    site = private_site
+    original = site.read_message(positive := site.send_first_image())
+    site.gateway.store_scans([correction := change_scan(positive, PixelData=site.create_image("negative").PixelData)])
+    control_id = get_control_id(site.read_message(correction))
+    site.gateway.pacs.allow_retrieval()  # Only now can a recheck find the other pixels.
+    site.index.add_instances(correction)
+    wait_until(lambda: site.index.stored_notes, 120)
+    wait_for_queued_retractions(site)
+    assert not site.receiver.find_retractions(positive)
+    site.receiver.create_response = lambda message: (
+        format_acknowledgement(control_id, "AE") + site.receiver.accept_message(message)
+    )
+    site.send_retake()
+    check_retraction(site, original)
 
 
 def test_ineligible_correction_that_the_pacs_cannot_show_raises_an_alert(site):
@@ -365,17 +412,18 @@ def refuse_retractions(site):
     )
 
 
-def test_result_is_retracted_once_its_refused_correction_is_dropped(private_site):
+@pytest.mark.parametrize("correction_count", [1, 2])
+def test_result_is_retracted_once_its_refused_correction_is_dropped(private_site, correction_count):
     site = private_site
     site.gateway.pacs.allow_retrieval()
     original = site.read_message(positive := site.send_first_image())
     site.receiver.create_response = lambda message: format_acknowledgement(get_control_id(message), "AE")
-    site.gateway.store_scans([change_scan(positive, PixelData=site.create_image("negative").PixelData)])
-    wait_until(lambda: len(site.receiver.find_messages(positive)) >= 5, 120)
-    retraction_count = len(site.receiver.find_retractions(positive))
+    for seed in range(correction_count):
+        site.gateway.store_scans([change_scan(positive, PixelData=create_scan(1000 + seed).PixelData)])
+        wait_until(lambda: site.find_request(positive)["destinations"]["hl7"]["refusal_count"] >= 3, 120)
+    site.receiver.messages.clear()
     path = f"/v1/reports/{site.find_request(positive)['request_id']}/drop"
     assert site.gateway.send_request(path, method="POST").status == 200
-    wait_until(lambda: len(site.receiver.find_retractions(positive)) > retraction_count, 120)
     check_retraction(site, original)
 
 

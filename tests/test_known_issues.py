@@ -54,6 +54,7 @@ FIXED_SLOW_SCRIPTS = {
     "largest_shares_cross_slow_link",
     "load_abandons_slow_scan",
     "mask_area_counts_padding",
+    "one_sender_fills_the_spool",
     "parallel_publications_fail",
     "planning_delays_restart",
     "publication_stops_dealers",

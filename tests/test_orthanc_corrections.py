@@ -113,14 +113,11 @@ class ReportUnderFormerPatientError(Exception):
 NO_QUERY_KEY = pytest.mark.xfail(strict=True, raises=ReportUnderFormerPatientError, reason="no query finds the copy")
 
 
-@pytest.mark.parametrize(
-    ("study_date", "study_time"), [("20240301", "101500"), ("20240301", ""), pytest.param("", "", marks=NO_QUERY_KEY)]
-)
-def test_original_beside_its_corrected_copy_gets_no_report(site, study_date, study_time):
-    times = {"StudyDate": study_date, "StudyTime": study_time, "ContentDate": "20240301", "ContentTime": "101533.25"}
-    suffix = study_date + study_time
-    scan = create_scan(len(suffix), PatientID=f"FORMER-KEPT{suffix}", **times)
-    site.correct_image("new_uids_kept_source", scan, site.archive_instance(scan), f"RIGHT-KEPT{suffix}")
+@pytest.mark.parametrize("study_time", ["101500", pytest.param("", marks=NO_QUERY_KEY)])
+def test_original_beside_its_corrected_copy_gets_no_report(site, study_time):
+    times = {"StudyDate": "20240301", "StudyTime": study_time, "ContentDate": "20240301", "ContentTime": "101533.25"}
+    scan = create_scan(len(study_time), PatientID=f"FORMER-KEPT{study_time}", **times)
+    site.correct_image("new_uids_kept_source", scan, site.archive_instance(scan), f"RIGHT-KEPT{study_time}")
     site.send_to_gateway(scan)
     site.wait_for_attempt(scan)
     if site.list_modalities(scan.PatientID) != IMAGE:

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 
 import pydicom
 import pytest
@@ -229,11 +230,30 @@ def test_misfiled_report_with_changed_uids_is_alerted(gateway, monkeypatch):
     wait_for_recheck(gateway, scan, lambda state: "changed UIDs" in state["alert_detail"])
 
 
+def test_body_part_that_the_pacs_corrects_after_a_merge_is_alerted_without_a_retrieval(gateway, monkeypatch):
+    monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", [*pacs_index.IMAGE_KEYWORDS, "BodyPartExamined"])
+    scan = deliver_scan(gateway)
+    gateway.pacs.index.move_study(scan.StudyInstanceUID, PatientID="MERGED")
+    gateway.pacs.index.add_instances(change_scan(scan, PatientID="MERGED", BodyPartExamined="KNEE"))
+    wait_for_recheck(gateway, scan, lambda state: state["alert"] == "image_absent")
+
+
 def test_body_part_that_only_the_pacs_corrects_is_retracted_without_a_retrieval(gateway, monkeypatch):
     monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", [*pacs_index.IMAGE_KEYWORDS, "BodyPartExamined"])
     scan = deliver_scan(gateway)
     gateway.pacs.index.replace_instance(scan, change_scan(scan, BodyPartExamined="KNEE"))
     wait_until(lambda: list_notes(gateway, scan), 120)
+
+
+def test_local_body_part_beside_a_coded_region_retracts_nothing(gateway, monkeypatch):
+    keywords = [*pacs_index.IMAGE_KEYWORDS, "BodyPartExamined", "SeriesDescription"]
+    monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", keywords)
+    region = change_scan(pydicom.Dataset(), CodeValue="51185008", CodingSchemeDesignator="SCT", CodeMeaning="Chest")
+    scan = deliver_scan(gateway, BodyPartExamined="PORTABLE", AnatomicRegionSequence=[region])
+    gateway.pacs.index.replace_instance(scan, change_scan(scan, SeriesDescription="Chest PA erect"))
+    wait_for_further_rechecks(gateway, scan)
+    wait_for_further_rechecks(gateway, scan)
+    assert list_notes(gateway, scan) == []
 
 
 @pytest.mark.parametrize("kind", ["pixels", "note"])
@@ -664,3 +684,23 @@ def test_schedule_on_postgres(twinfer_binary, replicated_postgres):
     environment = os.environ | {"TWINFER_TEST_DATABASE_URL": replicated_postgres.create_database()}
     command = [twinfer_binary.parent / "gateway_test", "--gtest_filter=RecheckScheduleTest.*"]
     subprocess.run(command, env=environment, check=True)
+
+
+class MisfiledWithoutAlertError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=MisfiledWithoutAlertError, reason="the expiry deletes the image's identifiers")
+@pytest.mark.parametrize("is_sent", [False, True], ids=["only_in_the_pacs", "ineligible"])
+def test_correction_without_a_request_after_the_expiry_is_alerted(run_twinfer, start_cluster, model, is_sent):
+    settings = [*SETTINGS, "result_retention_hours=0.0001"]
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as gateway:
+        submit_scan(gateway, scan := create_patient_scan())
+        gateway.pacs.wait_for_report(scan)
+        wait_until(lambda: not gateway.send_request("/v1/status").json["recent_requests"], 120)
+        correction = move_series(gateway, scan)
+        if is_sent:
+            store_scan(gateway, change_scan(correction, BodyPartExamined="KNEE"))
+        time.sleep(2)  # Four recheck intervals.
+        if not list_alerts(gateway):
+            raise MisfiledWithoutAlertError

@@ -144,13 +144,33 @@ def test_failed_retrieval_of_a_note_defers_the_report(gateway):
     assert gateway.pacs.stored_reports == []
 
 
-def test_index_of_the_pacs_reverts_no_correction(gateway):
+def test_failed_search_for_notes_defers_the_report(gateway):
+    gateway.pacs.allow_retrieval()
+    gateway.pacs.index.select_query_status = lambda query: 0xC000 if query.QueryRetrieveLevel == "SERIES" else SUCCESS
+    gateway.store_scans([create_scan()])
+    wait_for_cause(gateway, "C-FIND with status C000")
+    assert gateway.pacs.stored_reports == []
+
+
+def test_other_pixels_under_the_uid_in_another_series_retract_the_report(run_twinfer, start_cluster, model):
+    settings = ["dicom.reports.recheck_interval_s=1"]
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as gateway:
+        gateway.pacs.allow_retrieval()
+        gateway.store_scans([scan := create_scan()])
+        gateway.pacs.wait_for_report(scan)
+        gateway.store_scans([change_scan(scan, SeriesInstanceUID="2.25.3", PixelData=create_scan(1).PixelData)])
+        wait_until(lambda: gateway.pacs.index.stored_notes, 120)
+
+
+@pytest.mark.parametrize("accession_number", ["A2", ""])
+def test_index_of_the_pacs_reverts_no_correction(gateway, accession_number):
     pacs = gateway.pacs
     pacs.allow_retrieval()
     gateway.store_scans([scan := create_scan(AccessionNumber="A1", PatientName="Alder^Ann")])
     pacs.wait_for_report(scan)
     pacs.index.receives_sent_images = False
-    pacs.files[scan.SOPInstanceUID] = correction = change_scan(scan, AccessionNumber="A2", PatientName="Alder^Anna")
+    name = "Alder^Anna" if accession_number else "Alder^Ann"
+    pacs.files[scan.SOPInstanceUID] = correction = change_scan(scan, AccessionNumber=accession_number, PatientName=name)
     gateway.store_scans([correction])
     (report,) = wait_until(lambda: pacs.stored_reports[1:], 120)
-    assert (report.AccessionNumber, report.PatientName) == ("A2", "Alder^Anna")
+    assert (report.AccessionNumber, report.PatientName) == (accession_number, name)

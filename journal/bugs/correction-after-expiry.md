@@ -17,3 +17,10 @@ model's series under UIDs that no gateway derives.
 request stays unseen: a query needs the UIDs, which the retention deletes.
 
 **Test.** `test_correction_after_the_expiry_is_alerted` and `test_misfiled_report_with_changed_uids_is_alerted`.
+
+**Corrected after a test.** An independent tester of these fixes (a model) showed that a merged patient's result left no digests (`expiry_after_merge_loses_alert`). See
+`ExpiredReportTest`.
+
+**Open.** An ineligible correction after the expiry does reach the gateway, but an alert needs a request to hold it. No fix was attempted.
+
+A reviewer (a model) noted that the digests outlasted an erasure. It now reads all of them, and deletes those of its selection. That was not timed, and a restore of an earlier backup brings them back.

@@ -11,3 +11,6 @@
 **Cost.** A selection that stays unreadable makes its study's reports overdue.
 
 **Test.** `test_failed_retrieval_of_a_note_defers_the_report`.
+
+The same tester saw that the status `C000` for the search of notes or copies counted as an empty answer. Every SCP must support those queries, so it now defers the report too
+(`test_failed_search_for_notes_defers_the_report`).

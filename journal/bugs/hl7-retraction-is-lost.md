@@ -13,11 +13,6 @@
 
 The tester also found that the new tests had lost four former assertions. They are back, and one showed that a result released without the query was no longer repeated.
 
-**Not fixed.**
-
-- A correction into another order that the gateway refuses retracts nothing, since nothing asks the PACS about a refused image, which may be an outdated copy
-  (`test_result_is_retracted_after_an_ineligible_correction_into_another_order`).
-- An erasure also erases a queued retraction, whose identifiers it must not keep.
-- Release 0.3.0 did not store what it sent. The retraction of its message lacks OBR-2 and OBR-19, and a number that only the PACS supplied.
+Later fixes cover an [ineligible correction](result-stays-in-former-order.md) and an [erasure](erasure-drops-retraction.md). The messages of 0.3.0 are a [limit](limits-of-reports.md).
 
 **Test.** The retractions of `tests/test_hl7_priority.py`, and `RequestWithAQueuedRetractionDoesNotExpire`.

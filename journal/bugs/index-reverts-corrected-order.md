@@ -12,3 +12,6 @@ image's own value also shows that the study has both, and the image then keeps i
 **Cost.** One C-GET per attempt and recheck with such a difference. A PACS that returns a file without its own update of the accession number gets the file's.
 
 **Test.** `test_study_answer_from_another_image_changes_no_order` and `test_index_of_the_pacs_reverts_no_correction`.
+
+The same tester saw two more cases once. A correction that empties the accession number now also causes a retrieval. So does a recheck that finds the UID in another series, which
+may have other pixels (`test_other_pixels_under_the_uid_in_another_series_retract_the_report`).

@@ -12,3 +12,7 @@ neither version, the alert is `copy_orphaned`.
 **Cost.** An ineligible correction that the PACS never gets needs an acknowledgement then.
 
 **Test.** `test_body_part_that_only_the_pacs_corrects_is_retracted_without_a_retrieval` and `test_ineligible_correction_that_the_pacs_cannot_show_raises_an_alert`.
+
+**Corrected after a test.** An independent tester of these fixes (a model) showed that a local body part beside a coded region retracted a right result
+(`local_body_part_retracts_right_result`). Only a known other body part counts now. A checker of recorded histories (a model) showed that a merge skipped this comparison.
+`tests/test_report_rechecks.py` has a test for each.

@@ -19,3 +19,8 @@ accepted correction, since C-FIND does not return it.
 
 **Test.** `test_result_is_retracted_after_an_ineligible_correction_into_another_order`, `test_order_that_only_the_pacs_changes_raises_an_alert`, and the two tests
 `*_a_correction_that_keeps_the_accession_number`.
+
+**Corrected after a test.** An independent tester of these fixes (a model) found three gaps. A correction whose message was dropped unsent retracted nothing
+(`unsent_correction_keeps_former_order`), so every recheck of a superseded request now compares the orders. An acknowledgement hid a later cause
+(`acknowledged_order_hides_wrong_patient`), so it now covers only a digest of the causes that it has met. A move to another study of one placer order sent a retraction after the
+right result (`retraction_follows_result_in_placer_order`), so an equal placer number now means one order. `tests/test_hl7_priority.py` has a test for each.

@@ -14,3 +14,7 @@ successor is dropped or cancelled. A report that had ended unsent in the backup 
 **Cost.** A restored request's retraction waits for the restore's release.
 
 **Test.** `test_restore_retracts_neither_a_replaced_nor_an_unsent_result` and `test_result_is_retracted_once_its_refused_correction_is_dropped`.
+
+**Corrected after a test.** An independent tester of these fixes (a model) lost the retraction with a late `AE` for the correction (`late_refusal_loses_retraction`), and with a
+refused correction that a second one superseded (`second_correction_loses_retraction`). Only a delivered message now replaces a result, and its late refusal queues the retraction
+again. See `test_result_is_retracted_after_a_late_refusal_of_its_correction`.

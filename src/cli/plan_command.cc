@@ -153,7 +153,8 @@ Json plan_gateway(const model::Manifest& manifest, const PlanOptions& options) {
                             kDeliveryContextBytes +
                             (model::has_thresholds(manifest) || model::has_heat_maps(manifest) ? kPreviewBytes : 0);
   const double outage_scan_count = 60 * options.outage_minutes * options.peak_scans_per_s;
-  return {{"result_limit_mib", round_up_to_mib(retention_days * options.scans_per_day * result_bytes / live_fraction)},
+  return {{"result_limit_mib",
+           round_up_to_mib(retention_days * options.scans_per_day * result_bytes / (live_fraction * kOneSenderShare))},
           {"spool_limit_mib", round_up_to_mib(outage_scan_count * work_bytes / (live_fraction * kOneSenderShare))}};
 }
 

@@ -26,6 +26,8 @@ struct DeliveryContext {
   AssociationOpener open_pacs_association;
   PreviewCache& previews;
   prometheus::Counter& late_refusals;
+  // See MllpClient.
+  std::shared_ptr<std::atomic<bool>> receiver_answers_each_commit = std::make_shared<std::atomic<bool>>();
 };
 
 // One attempt, after the source PACS has confirmed the image.

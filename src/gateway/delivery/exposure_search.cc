@@ -7,24 +7,24 @@
 namespace twinfer::gateway {
 namespace {
 
-// With more studies of one date and time, that time is absent or a placeholder, and each report would query them all.
+// With more studies of one date and time, that time is a placeholder, and each report would query them all.
 constexpr size_t kMaxSimultaneousStudyCount = 16;
 
 // The hierarchical model has no query by an instance's time, and a copy keeps its study's.
 Result<QueryMatches> find_simultaneous_studies(PacsClient& client, const wire::ImageIdentifiers& image,
                                                std::chrono::seconds timeout) {
-  const auto is_specific = [](const std::string& value) {
-    return value.find_first_not_of("0.:") != std::string::npos &&
-           value.find_first_not_of("0123456789.:") == std::string::npos;
-  };
-  if (!is_specific(image.study_date()) || image.modality().empty() || !client.offers_retrieval()) {
+  const bool has_time =
+      !image.study_date().empty() && image.study_time().find_first_not_of("0.:") != std::string::npos &&
+      (image.study_date() + image.study_time()).find_first_not_of("0123456789.:") == std::string::npos;
+  if (!has_time || image.modality().empty() || !client.offers_retrieval()) {
     return QueryMatches();
   }
   const QueryKeys keys = {{DCM_StudyDate, image.study_date()},
-                          {DCM_StudyTime, is_specific(image.study_time()) ? image.study_time() : ""},
+                          {DCM_StudyTime, image.study_time()},
                           {DCM_StudyInstanceUID, ""},
                           {DCM_ModalitiesInStudy, ""}};
-  TWINFER_ASSIGN_OR_RETURN(QueryMatches studies, query_optional_evidence(client, "STUDY", keys, timeout));
+  TWINFER_ASSIGN_OR_RETURN(QueryMatches studies,
+                           query_optional_evidence(client, "STUDY", keys, timeout, /*is_baseline=*/true));
   std::erase_if(studies, [&](const std::unique_ptr<DcmDataset>& study) {
     const std::string uid = imaging::get_string(*study, DCM_StudyInstanceUID);
     return uid.empty() || uid == image.study_instance_uid();
@@ -47,7 +47,8 @@ Result<std::vector<InstanceUids>> list_simultaneous_images(PacsClient& client, D
                                  DCM_ContentDate, DCM_ContentTime}) {
       keys.emplace_back(tag, "");
     }
-    TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_optional_evidence(client, "IMAGE", keys, timeout));
+    TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches,
+                             query_optional_evidence(client, "IMAGE", keys, timeout, /*is_baseline=*/true));
     for (const std::unique_ptr<DcmDataset>& match : matches) {
       const imaging::DicomAttributes answer = imaging::read_attribute_fields(*match);
       // The keys of the times are optional, and the content's time may differ from the acquisition's.

@@ -106,7 +106,8 @@ Hl7Connection::Hl7Connection(DeliveryContext& context, const Destination& destin
     : context_(context), destination_(destination), client_(create_client()) {}
 
 std::shared_ptr<MllpClient> Hl7Connection::create_client() const {
-  return std::make_shared<MllpClient>(destination_, context_.tls_layers.at(destination_.table_name));
+  return std::make_shared<MllpClient>(destination_, context_.tls_layers.at(destination_.table_name),
+                                      context_.receiver_answers_each_commit);
 }
 
 Status Hl7Connection::ensure_connection() {

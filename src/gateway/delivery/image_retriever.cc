@@ -59,11 +59,13 @@ Result<std::vector<RetrievedImage>> ImageRetriever::retrieve_images(const Instan
     }
     images.push_back({*attributes});
     if (version_ != nullptr) {
-      const Result<imaging::PreprocessedImage>& image = file.run_task({version_->manifest.preprocessing});
+      const Result<imaging::PreprocessedImage>& image =
+          file.run_task({.preprocessing = version_->manifest.preprocessing, .needs_preview = needs_preview_});
       TWINFER_RETURN_IF_ERROR(check_decoder_has_run(image));
       const Result<RingArray> input = image.is_ok() ? model::quantize_pixels(version_->manifest, image->pixels)
                                                     : Result<RingArray>(image.get_error());
       images.back().input_checksum = input.is_ok() ? compute_input_checksum(*input) : "";
+      images.back().preview = input.is_ok() ? image->preview : nullptr;
     }
   }
   return images_[get_cache_key(uids)] = std::move(images);

@@ -10,6 +10,7 @@ namespace twinfer::gateway {
 struct RetrievedImage {
   imaging::DicomAttributes attributes;
   std::string input_checksum;  // Under the retriever's version. Empty if the pixels cannot be decoded.
+  std::shared_ptr<const imaging::Preview> preview;  // With that checksum, if the retriever needs it.
 };
 
 // For one attempt or recheck of one request. Each result is empty if the PACS allows no retrieval, and omits a file
@@ -18,13 +19,14 @@ class ImageRetriever {
  public:
   // `version` may be null.
   ImageRetriever(PacsClient& client, RequestService& service, Priority priority, const model::ModelVersion* version,
-                 std::string sop_class_uid, std::chrono::seconds timeout)
+                 std::string sop_class_uid, std::chrono::seconds timeout, bool needs_preview = false)
       : client_(client),
         service_(service),
         claimant_{priority, "retrievals"},
         version_(version),
         sop_class_uid_(std::move(sop_class_uid)),
-        timeout_(timeout) {}
+        timeout_(timeout),
+        needs_preview_(needs_preview) {}
 
   // A PACS may have several files with the same UIDs, under different patients.
   Result<std::vector<std::string>> retrieve_files(const InstanceUids& uids);
@@ -49,6 +51,7 @@ class ImageRetriever {
   const model::ModelVersion* const version_;
   const std::string sop_class_uid_;
   const std::chrono::seconds timeout_;
+  const bool needs_preview_;
   std::map<std::string, std::vector<RetrievedImage>> images_;
 };
 

@@ -10,10 +10,13 @@
 #include "gateway/spool/rejection_notes.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/dataset.h"
+#include "imaging/dicom/terms.h"
 #include "imaging/dicom/views.h"
 
 namespace twinfer::gateway {
 namespace {
+
+constexpr const char* kExclusionCause = "the PACS has the image with attributes that the model excludes";
 
 ImageVerdict create_conflict(std::string cause) { return {ImageState::kConflicting, std::move(cause)}; }
 
@@ -39,8 +42,8 @@ std::optional<ImageVerdict> compare_file(const RetrievedImage& file, const Reche
         file.attributes, request.version->manifest.eligibility,
         {.body_parts = imaging::TermSet{imaging::kAnyTerm}, .approved_views = approved_views});
     if (!status.is_ok()) {
-      return create_conflict(fmt::format("the PACS has the image with attributes that the model excludes: {}",
-                                         imaging::remove_view_description(status.get_error().message)));
+      return create_conflict(
+          fmt::format("{}: {}", kExclusionCause, imaging::remove_view_description(status.get_error().message)));
     }
   }
   return std::nullopt;
@@ -74,7 +77,9 @@ enum class Exclusion : uint8_t { kNone, kPossible, kConfirmed };
 Exclusion find_exclusion(const RecheckedRequest& request, const imaging::DicomAttributes& answer) {
   wire::ImageIdentifiers image = request.stored.origin().identifiers();
   const bool has_changed = has_other_content(image, answer);
-  if (has_changed && request.version != nullptr && !answer.body_part.empty()) {
+  // An unknown term may stand beside a coded region that the answer lacks.
+  if (has_changed && request.version != nullptr &&
+      imaging::has_known_body_part(imaging::list_body_parts(answer.body_part))) {
     const Status status = imaging::check_attributes({.modality = image.modality(), .body_part = answer.body_part},
                                                     request.version->manifest.eligibility, {});
     if (!status.is_ok() &&
@@ -207,6 +212,12 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
       conflict->has_other_pixels = false;  // No successor replaces the result under the former patient.
       return RecheckVerdict{*std::move(conflict)};
     }
+    TWINFER_ASSIGN_OR_RETURN(const auto files, retriever.retrieve_images(get_instance_uids(query.image)));
+    const Exclusion exclusion = files.empty() ? find_exclusion(request, verdict.attributes) : Exclusion::kNone;
+    return RecheckVerdict{exclusion == Exclusion::kConfirmed ? create_conflict(kExclusionCause) : std::move(verdict),
+                          {},
+                          {},
+                          exclusion == Exclusion::kPossible};
   }
   if (verdict.state != ImageState::kPresent) {
     return RecheckVerdict{std::move(verdict)};
@@ -223,7 +234,7 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
     }
     const Exclusion exclusion = files.empty() ? find_exclusion(request, verdict.attributes) : Exclusion::kNone;
     if (exclusion == Exclusion::kConfirmed) {
-      return RecheckVerdict{create_conflict("the PACS has the image with attributes that the model excludes")};
+      return RecheckVerdict{create_conflict(kExclusionCause)};
     }
     may_be_excluded = exclusion == Exclusion::kPossible;
     conflict = compare_files(files, request, query.image, config_.filter.approved_views);
@@ -296,9 +307,23 @@ Result<RecheckVerdict> ImageVerifier::verify_sent_report(PacsClient& client, con
   if (searches_study) {
     query.image.clear_series_instance_uid();
   }
-  const bool has_other_version = !request.stored.superseding_id().empty() || request.stored.is_image_outdated();
+  // In another series, the UID may be that of another image.
+  const bool has_other_version =
+      searches_study || !request.stored.superseding_id().empty() || request.stored.is_image_outdated();
   return verify_image(client, request, std::move(query),
                       has_other_version && !request.stored.report_reference().empty());
+}
+
+Result<std::shared_ptr<const imaging::Preview>> ImageVerifier::retrieve_preview(PacsClient& client,
+                                                                                const RequestRecord& record,
+                                                                                const imaging::DicomAttributes& source,
+                                                                                std::chrono::seconds timeout) {
+  ImageRetriever retriever(client, service_, record.priority, record.version.get(), source.sop_class_uid, timeout,
+                           /*needs_preview=*/true);
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<RetrievedImage> files,
+                           retriever.retrieve_images(get_instance_uids(get_image_identifiers(source))));
+  const auto file = std::ranges::find(files, record.input_checksum, &RetrievedImage::input_checksum);
+  return file == files.end() ? nullptr : file->preview;
 }
 
 Status ImageVerifier::resubmit_image(PacsClient& client, const RecheckedRequest& request,

@@ -32,6 +32,10 @@ class ImageVerifier {
                                             std::chrono::seconds timeout);
   // Submits the PACS's file of the request's image, like a resend. Does nothing if the PACS allows no retrieval.
   Status resubmit_image(PacsClient& client, const RecheckedRequest& request, std::chrono::seconds timeout);
+  // From the PACS's file of the image with `source`. Null unless it allows a retrieval, and has the scored pixels.
+  Result<std::shared_ptr<const imaging::Preview>> retrieve_preview(PacsClient& client, const RequestRecord& record,
+                                                                   const imaging::DicomAttributes& source,
+                                                                   std::chrono::seconds timeout);
 
  private:
   // `may_be_outdated`: the PACS may have other pixels, which no query shows.

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/delivery/destination_client.h"
-#include "gateway/delivery/patient_query.h"
+#include "gateway/delivery/image_verifier.h"
 #include "gateway/rendering/report.h"
 #include "gateway/rendering/secondary_capture.h"
 
@@ -72,9 +72,16 @@ class InstanceClient final : public DestinationClient {
     report.is_report_stored |= is_report_stored;
     const std::shared_future<Result<imaging::Preview>> decoding = context_.previews.decode_preview(report.preview);
     const Result<imaging::Preview>& preview = decoding.get();
+    std::shared_ptr<const imaging::Preview> full_preview;
+    if (report.is_preview_reduced && !report.skips_query) {
+      const auto retrieved =
+          context_.verifier.retrieve_preview(pacs_client_, report.record, confirmed.image, confirmed.response_timeout);
+      full_preview = retrieved.is_ok() ? *retrieved : nullptr;
+    }
     const Result<std::unique_ptr<DcmDataset>> dataset =
-        preview.is_ok() ? build_secondary_capture(report.record, report.delivery_context, *preview)
-                        : preview.get_error();
+        preview.is_ok()
+            ? build_secondary_capture(report.record, report.delivery_context, full_preview ? *full_preview : *preview)
+            : preview.get_error();
     if (!dataset.is_ok()) {  // So that a retry omits the report.
       std::ignore = context_.queue.start_delivery(report, get_report_reference(report.record, report.delivery_context));
     }

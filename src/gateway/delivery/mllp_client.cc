@@ -90,7 +90,7 @@ Status MllpClient::open_connection() {
   }
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), error);
   received_bytes_.clear();
-  has_acknowledgement_ = false;
+  has_acknowledgement_ = is_half_closed_ = false;
   open_time_ = std::chrono::steady_clock::now();
   return {};
 }
@@ -138,7 +138,9 @@ Status MllpClient::wait_for_refusal(Duration timeout) {
 }
 
 void MllpClient::record_late_acknowledgement(const Acknowledgement& acknowledgement) {
-  committed_ids_.erase(acknowledgement.control_id);
+  if (committed_ids_.erase(acknowledgement.control_id) > 0 && acknowledgement.code == "AA" && !is_half_closed_) {
+    *answers_each_commit_ = true;
+  }
   if (!acknowledgement.is_positive()) {
     late_refusals_.push_back(acknowledgement);
   }
@@ -227,7 +229,10 @@ bool MllpClient::expects_acknowledgement() {
 
 void MllpClient::finish_connection() {
   const TimePoint deadline = std::chrono::steady_clock::now() + kApplicationResponseTimeout;
-  if (expects_acknowledgement() && !accepts_concurrent_connection(socket_)) {
+  // The second call reads what has arrived during the probe.
+  if (expects_acknowledgement() && !*answers_each_commit_ && !accepts_concurrent_connection(socket_) &&
+      expects_acknowledgement() && !*answers_each_commit_) {
+    is_half_closed_ = true;
     std::error_code error;
     std::ignore = socket_.shutdown(asio::socket_base::shutdown_send, error);
   }

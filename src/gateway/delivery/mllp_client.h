@@ -15,9 +15,11 @@ class MllpClient {
   static constexpr size_t kMaxResponseBytes = 65536;
   static constexpr Duration kMaxConnectionAge = std::chrono::seconds(2);
 
-  // `peer` outlives this object. `tls_layer` is null without TLS.
-  MllpClient(const Peer& peer, std::shared_ptr<DcmTLSTransportLayer> tls_layer)
-      : peer_(peer), tls_layer_(std::move(tls_layer)) {}
+  // `peer` outlives this object. `tls_layer` is null without TLS. The connections to one receiver share
+  // `answers_each_commit`, which each sets once an application's AA has followed a CA.
+  MllpClient(const Peer& peer, std::shared_ptr<DcmTLSTransportLayer> tls_layer,
+             std::shared_ptr<std::atomic<bool>> answers_each_commit = std::make_shared<std::atomic<bool>>())
+      : peer_(peer), tls_layer_(std::move(tls_layer)), answers_each_commit_(std::move(answers_each_commit)) {}
 
   bool is_open() const { return socket_.is_open(); }
   Status open_connection();
@@ -33,7 +35,8 @@ class MllpClient {
   // Whether a message has CA, but no acknowledgement of the receiver's application yet.
   bool expects_acknowledgement();
   // Closes the connection in order, after up to 10 s for those acknowledgements. Many receivers discard them at the end
-  // of their input, so it half-closes first only if it may block a receiver that serves one connection at a time.
+  // of their input, so it half-closes first only if it may block a receiver that serves one connection at a time, and
+  // that may never answer.
   void finish_connection();
   // Such a receiver still reads an aborted connection once that reaches the head of its queue. So no connection may be
   // used for as long as a response's timeout, or a newer message could pass the aborted one.
@@ -57,6 +60,8 @@ class MllpClient {
 
   const Peer& peer_;
   const std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
+  const std::shared_ptr<std::atomic<bool>> answers_each_commit_;
+  bool is_half_closed_ = false;
   asio::io_context context_{1};
   const asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
   asio::ip::tcp::socket socket_{context_};

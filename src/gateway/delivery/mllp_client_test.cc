@@ -1,8 +1,10 @@
 #include "gateway/delivery/mllp_client.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include <asio/read.hpp>
+#include <asio/read_until.hpp>
 #include <asio/write.hpp>
 #include <thread>
 
@@ -21,6 +23,18 @@ class MllpClientTest : public ::testing::Test {
     std::error_code error;
     asio::read(receiver_, asio::dynamic_buffer(received_bytes_), error);
     return error;
+  }
+  void write_acknowledgement(std::string_view code, const std::string& control_id) {
+    asio::write(receiver_,
+                asio::buffer(fmt::format("\vMSH|^~\\&|RIS||TWINFER||20270110||ACK|1|P|2.5.1\rMSA|{}|{}\r\x1c\r", code,
+                                         control_id)));
+  }
+  void refuse_unless_input_ends(const std::string& control_id) {
+    pollfd descriptor = {receiver_.native_handle(), POLLRDHUP, 0};
+    if (poll(&descriptor, 1, /*timeout=*/2000) == 0) {  // Above the duration of the probe.
+      write_acknowledgement("AE", control_id);
+    }
+    receiver_.close();
   }
 
   asio::io_context context_;
@@ -47,16 +61,43 @@ TEST_F(MllpClientTest, AbortsTheConnectionAfterATimeout) {
 // The receiver accepts no second connection, and answers after the end of its input.
 TEST_F(MllpClientTest, HalfClosesForASerialReceiverAndReadsItsRefusal) {
   const std::string control_id(kControlIdLength, '1');
-  const auto write_acknowledgement = [&](std::string_view code) {
-    asio::write(receiver_,
-                asio::buffer(fmt::format("\vMSH|^~\\&|RIS||TWINFER||20270110||ACK|1|P|2.5.1\rMSA|{}|{}\r\x1c\r", code,
-                                         control_id)));
-  };
   std::jthread receiver_thread([&] {
     receiver_.wait(asio::socket_base::wait_read);
-    write_acknowledgement("CA");
+    write_acknowledgement("CA", control_id);
     EXPECT_EQ(read_remaining_bytes(), asio::error::eof);
-    write_acknowledgement("AE");
+    write_acknowledgement("AE", control_id);
+  });
+  EXPECT_TRUE(client_.send_message("message", control_id, TimePoint::max(), std::chrono::seconds(60)).is_ok());
+  client_.finish_connection();
+  EXPECT_EQ(client_.take_late_refusals().size(), 1U);
+}
+
+// The receiver accepts no second connection, and would discard its answer at the end of its input.
+TEST_F(MllpClientTest, AwaitsTheRefusalOfASerialReceiverThatAnswersEachCommit) {
+  const std::array control_ids = {std::string(kControlIdLength, '1'), std::string(kControlIdLength, '2')};
+  std::jthread receiver_thread;
+  for (const std::string& control_id : control_ids) {
+    receiver_thread = std::jthread([&] {
+      asio::read_until(receiver_, asio::dynamic_buffer(received_bytes_), control_id);
+      if (control_id == control_ids[1]) {
+        write_acknowledgement("AA", control_ids[0]);
+      }
+      write_acknowledgement("CA", control_id);
+    });
+    ASSERT_TRUE(client_.send_message(control_id, control_id, TimePoint::max(), std::chrono::seconds(60)).is_ok());
+    receiver_thread.join();
+  }
+  receiver_thread = std::jthread([&] { refuse_unless_input_ends(control_ids[1]); });
+  client_.finish_connection();
+  EXPECT_EQ(client_.take_late_refusals().size(), 1U);
+}
+
+TEST_F(MllpClientTest, DISABLED_HearsTheFirstRefusalOfASerialReceiverThatDiscardsIt) {
+  const std::string control_id(kControlIdLength, '1');
+  const std::jthread receiver_thread([&] {
+    receiver_.wait(asio::socket_base::wait_read);
+    write_acknowledgement("CA", control_id);
+    refuse_unless_input_ends(control_id);
   });
   EXPECT_TRUE(client_.send_message("message", control_id, TimePoint::max(), std::chrono::seconds(60)).is_ok());
   client_.finish_connection();

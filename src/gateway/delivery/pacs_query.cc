@@ -36,13 +36,18 @@ Result<QueryMatches> send_query(PacsClient& client, const char* level, const std
   TWINFER_ASSIGN_OR_RETURN(QueryAnswer answer, client.send_query(query, timeout, max_match_count));
   if (answer.status != STATUS_Success) {
     const bool is_temporary = (answer.status & 0xff00) == STATUS_FIND_Refused_OutOfResources;
-    return make_error(is_temporary ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+    const bool is_ambiguous = (answer.status & 0xf000) == STATUS_FIND_Failed_UnableToProcess;
+    return make_error(is_temporary   ? ErrorCode::kUnavailable
+                      : is_ambiguous ? ErrorCode::kFailedPrecondition
+                                     : ErrorCode::kPermissionDenied,
                       "the PACS answered a C-FIND with status {:04X}", answer.status);
   }
   return std::move(answer.matches);
 }
 
-bool is_query_refusal(const Error& error) { return error.code == ErrorCode::kPermissionDenied; }
+bool is_query_refusal(const Error& error) {
+  return error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kFailedPrecondition;
+}
 
 Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const QueryKeys& keys,
                                 std::chrono::seconds timeout, size_t max_match_count) {
@@ -59,9 +64,10 @@ Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const Que
 }
 
 Result<QueryMatches> query_optional_evidence(PacsClient& client, const char* level, const QueryKeys& keys,
-                                             std::chrono::seconds timeout) {
+                                             std::chrono::seconds timeout, bool is_baseline) {
   Result<QueryMatches> matches = query_pacs(client, level, keys, timeout, kMaxOptionalMatchCount);
-  if (!matches.is_ok() && is_query_refusal(matches.get_error())) {
+  if (!matches.is_ok() && (is_baseline ? matches.get_error().code == ErrorCode::kPermissionDenied
+                                       : is_query_refusal(matches.get_error()))) {
     return QueryMatches();
   }
   return matches;
@@ -108,7 +114,8 @@ Result<std::vector<std::string>> list_series_uids(PacsClient& client, DcmDataset
   const QueryKeys keys = {{DCM_StudyInstanceUID, imaging::get_string(study, DCM_StudyInstanceUID)},
                           {DCM_SeriesInstanceUID, ""},
                           {DCM_Modality, modality}};
-  TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches, query_optional_evidence(client, "SERIES", keys, timeout));
+  TWINFER_ASSIGN_OR_RETURN(const QueryMatches matches,
+                           query_optional_evidence(client, "SERIES", keys, timeout, /*is_baseline=*/true));
   for (const std::unique_ptr<DcmDataset>& match : matches) {
     if (std::string uid = imaging::get_string(*match, DCM_SeriesInstanceUID); !uid.empty()) {
       uids.push_back(std::move(uid));

@@ -31,8 +31,9 @@ bool is_query_refusal(const Error& error);
 Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const QueryKeys& keys,
                                 std::chrono::seconds timeout, size_t max_match_count = PacsAssociation::kMaxMatchCount);
 // The same for a query that no report depends on. It has no matches if the PACS refuses it, and may have many.
+// `is_baseline`: every SCP must support it, so "unable to process" is a fault, and no refusal.
 Result<QueryMatches> query_optional_evidence(PacsClient& client, const char* level, const QueryKeys& keys,
-                                             std::chrono::seconds timeout);
+                                             std::chrono::seconds timeout, bool is_baseline = false);
 
 // Returns the matches in the first series that has the instance.
 Result<QueryMatches> find_instances(PacsClient& client, const InstanceUids& uids, const QueryKeys& return_keys,

@@ -254,7 +254,11 @@ Result<std::optional<imaging::DicomAttributes>> retrieve_disputed_file(PacsClien
   bool is_disputed = false;
   for (const DcmTagKey& tag : list_copied_tags()) {
     const std::string value = decode_attribute(*query.source, tag);
-    if (value.empty() || !has_update(study, tag, *query.source) || contradicts_study(image, study, tag)) {
+    if (!has_update(study, tag, *query.source) || contradicts_study(image, study, tag)) {
+      continue;
+    }
+    if (value.empty()) {
+      is_disputed |= query.is_correction;
       continue;
     }
     TWINFER_ASSIGN_OR_RETURN(const bool is_mixed, has_mixed_values(client, query, image, tag, value));

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "gateway/core/input_codec.h"
 #include "gateway/delivery/report_retraction.h"
 #include "gateway/rendering/report.h"
 #include "gateway/spool/retraction_queue.h"
@@ -16,8 +17,10 @@ bool has_exceeded_tolerance(const RecheckContext& context, int64_t time_us) {
   return context.time - WallTime(WallTime::duration(time_us)) >= context.absence_tolerance;
 }
 
-void request_review(RecheckState& state, std::string_view task) {
-  state.set_needs_review(true);
+// Another `evidence` needs another acknowledgement.
+void request_review(RecheckState& state, std::string_view task, std::string_view evidence = {}) {
+  state.set_review_digest(compute_short_digest(
+      {model::view_as_bytes(state.review_digest()), model::view_as_bytes(task), model::view_as_bytes(evidence)}));
   if (state.alert() == RecheckState::ALERT_NONE) {
     state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
     state.set_alert_detail(fmt::format("{}, and then acknowledge this alert", task));
@@ -101,6 +104,7 @@ Result<RecheckState> check_changed_report_uids(RecheckContext& context, const Re
       request_review(state,
                      "the PACS no longer has the image as it was scored, and its study has this model's reports under "
                      "changed UIDs; remove the image's report");
+      break;
     }
   }
   return state;
@@ -145,7 +149,7 @@ Result<uint32_t> find_former_orders(RecheckContext& context, const RecheckedRequ
 }
 
 // Another order in the PACS alone may be a merge of two orders, whose results the RIS has moved itself, so a person
-// decides. With a correction of the image, the result is retracted. A successor's message does that for its own order.
+// decides. With a correction of the image, the result is retracted.
 Result<RecheckState> check_order(RecheckContext& context, const RecheckedRequest& request, RecheckState state,
                                  const ImageVerdict& verdict) {
   const wire::Delivery* delivery = find_delivery(request.stored, kHl7Destination);
@@ -153,9 +157,7 @@ Result<RecheckState> check_order(RecheckContext& context, const RecheckedRequest
   if (delivery == nullptr || (delivery->start_token() == 0 && !request.is_restored)) {
     return state;
   }
-  TWINFER_ASSIGN_OR_RETURN(const uint32_t mask, has_successor && !context.is_final
-                                                    ? Result<uint32_t>(0)
-                                                    : find_former_orders(context, request, verdict));
+  TWINFER_ASSIGN_OR_RETURN(const uint32_t mask, find_former_orders(context, request, verdict));
   const bool is_corrected = has_successor || request.stored.is_image_outdated();
   context.former_order_mask = is_corrected && !state.is_retracted() ? mask & ~delivery->former_order_mask() : 0;
   // An undelivered message follows the PACS, and release 0.3.0 did not store which order it had sent.
@@ -164,7 +166,8 @@ Result<RecheckState> check_order(RecheckContext& context, const RecheckedRequest
                                               : ((mask % 2 == 1 && (has_fixed_order || is_corrected)) ||
                                                  delivery->former_order_mask() % 2 == 1));
   if (has_other_order) {
-    request_review(state, "the image has another order than its HL7 message had; correct the result in the RIS");
+    request_review(state, "the image has another order than its HL7 message had; correct the result in the RIS",
+                   has_successor ? "" : verdict.accession_number);
   }
   return state;
 }
@@ -190,7 +193,7 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   context.copy_ids = verdict.copies.request_ids;
   RecheckState state = set_alert(previous, RecheckState::ALERT_NONE, {}, "");
   state.clear_error_message();
-  state.clear_needs_review();
+  state.clear_review_digest();
   state.clear_first_absence_us();
   state.clear_is_report_check_due();
   state.set_is_orphaned(verdict.state != ImageState::kPresent);

@@ -16,7 +16,6 @@ struct RecheckContext {
   Duration absence_tolerance{};
   // Called with the state before each note, and with its destination. No note is stored unless it succeeds.
   std::function<Status(const wire::RecheckState&, const std::string& destination)> prepare_note;
-  bool is_final = false;  // The request is being erased, so no successor's message will retract its own.
   // Set by the recheck.
   std::vector<std::string> copy_ids;  // See ExposureCopies::request_ids.
   uint32_t former_order_mask = 0;     // For queue_order_retractions().

@@ -176,7 +176,21 @@ std::optional<LeasedReport> ReportSender::claim_next_report(Worker& worker) {
   return report;
 }
 
-// Backfill and retries may each occupy a quarter of the associations. An eighth is kept for urgent reports.
+std::optional<std::string> ReportSender::find_stalled_patient(size_t min_count) const {
+  std::multiset<std::string> ids;
+  for (const Worker& worker : workers_) {
+    if (worker.occupancy.claim_time <= get_time() - kStallDelay) {
+      ids.insert(worker.occupancy.patient_id);
+    }
+  }
+  if (ids.empty() || ids.size() < min_count) {
+    return std::nullopt;
+  }
+  return std::ranges::max(ids, {}, [&](const std::string& id) { return ids.count(id); });
+}
+
+// Backfill and retries may each occupy a quarter of the associations. An eighth is kept for urgent reports. While all
+// others are unanswered, half of that eighth also serves the live reports of other patients.
 std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration timeout) {
   if (stop_source_.stop_requested()) {
     return std::nullopt;
@@ -193,9 +207,13 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
   const size_t quarter = max_association_count_ / 4;
   ReportFilter filter = {Priority::kUrgent, is_below(quarter, std::mem_fn(&ReportFilter::includes_retries)),
                          destination_.name};
-  if (is_below(max_association_count_ - max_association_count_ / 8, has_priority(Priority::kLive))) {
+  const size_t live_limit = max_association_count_ - max_association_count_ / 8;
+  if (is_below(live_limit, has_priority(Priority::kLive))) {
     filter.lowest_priority =
         is_below(quarter, has_priority(Priority::kBackfill)) ? Priority::kBackfill : Priority::kLive;
+  } else if (const std::optional<std::string> patient_id = find_stalled_patient(live_limit);
+             patient_id && is_below(live_limit + max_association_count_ / 16, has_priority(Priority::kLive))) {
+    filter = {Priority::kLive, /*includes_retries=*/false, destination_.name, *patient_id};
   }
   worker.occupancy = {true, filter};
   lock.unlock();
@@ -206,7 +224,9 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
     report = std::optional<LeasedReport>();
   }
   lock.lock();
-  worker.occupancy = *report ? Occupancy{true, {(*report)->record.priority, (*report)->is_retry}} : Occupancy();
+  worker.occupancy =
+      *report ? Occupancy{true, {(*report)->record.priority, (*report)->is_retry}, (*report)->patient_id, get_time()}
+              : Occupancy();
   if (*report && destination_.adds_connections_only_on_stall) {
     growth_time_ = std::max(growth_time_, get_time() + kStallDelay);
   }

@@ -32,6 +32,9 @@ class ReportSender {
   struct Occupancy {
     bool is_busy = false;
     ReportFilter filter;
+    // Of a held report.
+    std::string patient_id;
+    TimePoint claim_time = TimePoint::max();
   };
   struct Worker {
     std::unique_ptr<DestinationClient> client;
@@ -49,6 +52,8 @@ class ReportSender {
   std::optional<LeasedReport> open_association_on_demand(Worker& worker);
   // Returns nothing if the association is no longer needed.
   std::optional<LeasedReport> claim_next_report(Worker& worker);
+  // The patient with the most reports that are unanswered, if `min_count` are. Requires `mutex_`.
+  std::optional<std::string> find_stalled_patient(size_t min_count) const;
   std::optional<LeasedReport> claim_report(Worker& worker, Duration timeout);
   // Ends the attempt of `report`, which needs the worker's closed association for queries.
   Status open_query_association(Worker& worker, const LeasedReport& report);

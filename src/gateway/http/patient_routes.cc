@@ -3,6 +3,7 @@
 #include "gateway/delivery/erasure_preparation.h"
 #include "gateway/http/explanation.h"
 #include "gateway/http/routes.h"
+#include "gateway/spool/expired_reports.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -113,6 +114,7 @@ Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& re
     context.service.get_access_log().record_event(request.caller, create_change_event("erase", copies));
   };
   status = status.is_ok() ? erase_late_copies(database, selector, matches, log_copies, request.receipt) : status;
+  status = status.is_ok() ? erase_expired_reports(database, selector) : status;
   const Status recheck_status = recheck_erased_requests(context, selector, matches);
   status = status.is_ok() ? recheck_status : status;
   if (status.is_ok()) {

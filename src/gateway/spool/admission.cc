@@ -10,6 +10,7 @@
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/slot_table.h"
+#include "gateway/spool/spool_shares.h"
 #include "gateway/spool/tombstone_store.h"
 #include "imaging/eligibility.h"
 
@@ -39,6 +40,7 @@ struct AdmissionAttempt {
   MessageOrder order = get_message_order(first_request.receipt, transaction.get_clock_us());
   std::optional<std::vector<Queue>> queues;  // Before this attempt's insertions.
   bool has_note = false;                     // A rejection note lists the image of a new request.
+  bool needs_space = false;                  // The spool is half full, and a destination does not take its reports.
 
   const wire::ImageIdentifiers& get_image() const { return first_request.origin.identifiers(); }
   Status check_erasure() const { return transaction.get_tombstones().check_image(get_image()); }
@@ -162,6 +164,8 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
   const double volume_bytes =
       double(used_bytes) + double(transaction.get_connection().read_available_bytes().value_or(UINT64_MAX));
   const auto priority = Priority(contents.stored.priority());
+  attempt.needs_space |= !is_result_budget && 2 * double(used_bytes) > std::min(double(option_bytes), volume_bytes) &&
+                         (!state.report_outages().empty() || state.refused_count() > 0);
   const double limit_bytes = std::min(double(option_bytes), volume_bytes) * kCapacityFractions[size_t(priority)];
   int64_t free_bytes =
       int64_t(limit_bytes) - used_bytes -
@@ -172,6 +176,7 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
   const QueueKey own_key = get_queue_key(transaction, contents.stored);
   int64_t version_bytes = 0;
   int64_t sender_bytes = 0;
+  int64_t unqueued_bytes = used_bytes;  // Of the records, or of the undelivered reports.
   if (!attempt.queues) {
     attempt.queues = list_queues(transaction);
   }
@@ -180,10 +185,15 @@ Status check_budget(AdmissionAttempt& attempt, const RequestContents& contents, 
     if (is_result_budget) {
       byte_count = int64_t(queue.request_count * get_result_bytes(transaction.read_version(queue.key.version_id)));
       free_bytes -= byte_count;
+    } else {
+      unqueued_bytes -= byte_count;
     }
     version_bytes +=
         queue.key.priority == own_key.priority && queue.key.version_id == own_key.version_id ? byte_count : 0;
     sender_bytes += queue.key.priority == own_key.priority && queue.key.sender == own_key.sender ? byte_count : 0;
+  }
+  if (free_bytes > 0 && !is_within_share(sender_bytes + unqueued_bytes, free_bytes)) {
+    sender_bytes += int64_t(double(unqueued_bytes) * estimate_sender_fraction(transaction, own_key, !is_result_budget));
   }
   // Only another version can use what a version leaves free, and only another sender what a sender leaves free. So a
   // version counts for half, and its other senders still get in.
@@ -314,6 +324,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   std::map<std::shared_ptr<const model::ModelVersion>, std::string> missing_versions;
   std::vector<Result<Acceptance>> results;
   bool has_related_rows = false;
+  bool needs_space = false;
   std::optional<TombstoneBatch> new_tombstones;  // A new image corrects nothing, so it does not depend on the file.
   const auto attempt_admission = [&](Transaction& transaction) -> Status {
     AdmissionAttempt attempt = {transaction, options_, requests.front(), inputs};
@@ -343,6 +354,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
         TWINFER_RETURN_IF_ERROR(refuse_image(attempt, parts[index], status.get_error(), rows[index]));
       }
     }
+    needs_space = attempt.needs_space;
     if (has_related_rows || attempt.has_note) {
       new_tombstones = transaction.get_tombstones().list_new_tombstones(transaction);
     }
@@ -360,6 +372,9 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   } while (!missing_versions.empty());
   if (new_tombstones) {
     TWINFER_RETURN_IF_ERROR(database_.get_tombstones().sync_corrections(*new_tombstones));
+  }
+  if (needs_space) {  // A failure shows in the spool's health, and the next scan repeats it.
+    std::ignore = reduce_stalled_previews(database_);
   }
   return results;
 }

@@ -21,6 +21,21 @@ class DeferredReportTest : public testing::SpoolFixture {
   }
 };
 
+TEST_F(DeferredReportTest, GatewayWithoutThePacsKeepsTheOrderOfTheRetries) {
+  const auto defer_without_delay = [&] {
+    database_time_ = database_time_.load() + 1ms;
+    const LeasedReport report = claim_report().value();
+    EXPECT_TRUE(spool_->get_reports().defer_report(report, "no association", 1h, /*has_delay=*/false).is_ok());
+    return report.record.id;
+  };
+  const RequestId first_id = add_report();
+  defer_without_delay();
+  add_report();
+  defer_without_delay();
+  EXPECT_EQ(defer_without_delay(), first_id);
+  EXPECT_EQ(defer_without_delay(), first_id);
+}
+
 TEST_F(DeferredReportTest, DelayDoublesAndTheReportIsOverdueAfterAnHourButNeverGivenUp) {
   ReportQueue& reports = spool_->get_reports();
   add_report();

@@ -65,20 +65,39 @@ std::map<std::string, FormerResult> find_former_results(Transaction& transaction
   return results;
 }
 
+// `digests` have the selector's value in each field, under each key.
+bool is_selected(const RequestSelector& selector, std::span<const wire::ImageIdentifiers> digests,
+                 const std::string& key, const wire::ImageIdentifiers& image) {
+  return std::ranges::any_of(digests, [&](const wire::ImageIdentifiers& expected) {
+    switch (selector.kind) {
+      case IdentifierKind::kPatientId:
+        return image.patient_id() == expected.patient_id() &&
+               (!selector.issuer || image.issuer_of_patient_id() == expected.issuer_of_patient_id());
+      case IdentifierKind::kStudyInstanceUid:
+        return image.study_instance_uid() == expected.study_instance_uid();
+      case IdentifierKind::kAccessionNumber:
+        return image.accession_number() == expected.accession_number();
+      default:
+        return key.ends_with(selector.value);
+    }
+  });
+}
+
 }  // namespace
 
-// A successor or an alert has dealt with an orphaned result.
+// A successor or a recheck has dealt with an orphaned result, unless only its patient has changed, as in a merge.
 void store_expired_report(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
   const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  const wire::RecheckState& state = stored.recheck();
   if (!needs_recheck(stored) || image.is_anonymized() || stored.report_reference().empty() ||
-      stored.recheck().is_orphaned()) {
+      (state.is_orphaned() && (state.is_retracted() || state.is_image_absent() || !stored.superseding_id().empty()))) {
     return;
   }
   const wire::Delivery* message = find_delivery(stored, kHl7Destination);
   // A successor's message has retracted this one in a former order.
   const wire::Hl7Subject subject =
       message != nullptr && message->former_order_mask() == 0 ? message->sent_subject() : wire::Hl7Subject();
-  if (stored.recheck().is_duplicate_acknowledged()) {
+  if (state.is_duplicate_acknowledged()) {
     for (const auto& [key, result] : find_former_results(transaction, stored, subject)) {
       DocumentStore::remove_document(transaction, kExpiredReportKind, key);
     }
@@ -100,12 +119,50 @@ void delete_old_expired_reports(Transaction& transaction) {
   const int64_t limit_us =
       transaction.get_state().database_time_us() - int64_t(to_microseconds(kExpiredReportRetention));
   const auto position = std::bit_cast<std::array<char, sizeof(uint64_t)>>(get_system_random().generate_uint64());
-  for (const auto& [key, value] : DocumentStore::load_documents(
-           transaction, kExpiredReportKind, {position.data(), position.size()}, {}, kMaxExpiredReportCount)) {
+  std::map<std::string, std::string> documents = DocumentStore::load_documents(
+      transaction, kExpiredReportKind, {position.data(), position.size()}, {}, kMaxExpiredReportCount);
+  if (documents.size() < kMaxExpiredReportCount) {  // The search wraps around.
+    documents.merge(DocumentStore::load_documents(transaction, kExpiredReportKind, "", {}, kMaxExpiredReportCount));
+  }
+  for (const auto& [key, value] : documents) {
     if (wire::ExpiredReport report; !report.ParseFromString(value) || report.time_us() < limit_us) {
       DocumentStore::remove_document(transaction, kExpiredReportKind, key);
     }
   }
+}
+
+Status erase_expired_reports(SpoolDatabase& database, const RequestSelector& selector) {
+  constexpr size_t kErasureBatchSize = 1024;
+  wire::SpooledRequest selection;
+  wire::ImageIdentifiers& image = *selection.mutable_origin()->mutable_identifiers();
+  image.set_patient_id(selector.value);
+  image.set_issuer_of_patient_id(selector.issuer.value_or(""));
+  image.set_study_instance_uid(selector.value);
+  std::vector<wire::ImageIdentifiers> digests;
+  for (const std::string& digest_key : database.get_tombstones().list_digest_keys()) {
+    digests.push_back(
+        compute_report_digests(digest_key, selection, create_hl7_subject({.accession_number = selector.value}))
+            .image());
+  }
+  std::vector<std::string> erased_keys;
+  for (std::optional<std::string> first_key = ""; first_key;) {
+    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+      const auto documents =
+          DocumentStore::load_documents(transaction, kExpiredReportKind, first_key.value(), {}, kErasureBatchSize);
+      first_key = documents.empty() ? std::nullopt : std::optional(documents.rbegin()->first + '\0');
+      for (const auto& [key, value] : documents) {
+        if (wire::ExpiredReport report;
+            report.ParseFromString(value) && is_selected(selector, digests, key, report.image())) {
+          erased_keys.push_back(key);
+        }
+      }
+      return Status();
+    }));
+  }
+  for (const std::string& key : erased_keys) {
+    TWINFER_RETURN_IF_ERROR(DocumentStore(database).remove_document(kExpiredReportKind, key));
+  }
+  return erased_keys.empty() ? Status() : database.erase_stale_copies();
 }
 
 Result<std::vector<FormerResult>> list_former_results(SpoolDatabase& database, const wire::SpooledRequest& stored,

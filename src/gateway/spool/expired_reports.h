@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/spool/recheck_state.h"
+#include "gateway/spool/request_search.h"
 
 namespace twinfer::gateway {
 
@@ -17,6 +18,8 @@ struct FormerResult {
 void store_expired_report(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored);
 // Deletes the ones that are older than 400 days, among a few from a random position.
 void delete_old_expired_reports(Transaction& transaction);
+// Deletes the ones that `selector` matches. Reads all, in short transactions.
+Status erase_expired_reports(SpoolDatabase& database, const RequestSelector& selector);
 // `accession_number` is the PACS's for the image of `stored`.
 Result<std::vector<FormerResult>> list_former_results(SpoolDatabase& database, const wire::SpooledRequest& stored,
                                                       const std::string& accession_number);

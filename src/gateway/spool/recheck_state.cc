@@ -18,11 +18,15 @@ std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark m
   return list_indexed_ids(transaction, IdentifierKind::kRecheckMark, std::to_string(int(mark)), after_id, max_count);
 }
 
-// An acknowledgement covers one absence of the image, so it ends when the PACS has the image again.
+// An acknowledgement covers only the causes that it has met, and each only until it ends.
 void apply_acknowledgement(wire::SpooledRequest& stored, wire::RecheckState& state) {
-  stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() &&
-                                        (state.is_orphaned() || state.needs_review()));
-  if ((stored.is_copy_alert_acknowledged() && state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED) ||
+  stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() && state.is_orphaned());
+  if (stored.acknowledged_review_digest() != state.review_digest()) {
+    stored.clear_acknowledged_review_digest();
+  }
+  const bool is_acknowledged = stored.is_copy_alert_acknowledged() == state.is_orphaned() &&
+                               stored.acknowledged_review_digest() == state.review_digest();
+  if ((is_acknowledged && state.alert() == wire::RecheckState::ALERT_COPY_ORPHANED) ||
       (state.is_duplicate_acknowledged() && state.alert() == wire::RecheckState::ALERT_DUPLICATE_EXPOSURE)) {
     state.clear_alert();
     state.clear_alert_detail();
@@ -153,6 +157,7 @@ Status acknowledge_copy_alert(SpoolDatabase& database, RequestId id) {
     const auto alert = row && row->stored ? row->stored->recheck().alert() : wire::RecheckState::ALERT_NONE;
     if (alert == wire::RecheckState::ALERT_COPY_ORPHANED) {
       row->stored->set_is_copy_alert_acknowledged(true);
+      row->stored->set_acknowledged_review_digest(row->stored->recheck().review_digest());
     } else if (alert == wire::RecheckState::ALERT_DUPLICATE_EXPOSURE) {
       row->stored->mutable_recheck()->set_is_duplicate_acknowledged(true);
     } else {

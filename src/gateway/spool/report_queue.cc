@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
+#include "gateway/spool/row_batches.h"
 #include "gateway/spool/study_state.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -60,20 +62,28 @@ std::string find_due_report(Transaction& transaction, const ReportFilter& filter
   std::string selections;
   const std::vector<std::string> conditions = list_claim_conditions(transaction, filter.destination);
   for (const Priority priority : std::span(kPriorities).first(size_t(filter.lowest_priority) + 1)) {
-    for (const std::string& condition : conditions) {
+    for (std::string condition : conditions) {
+      if (priority != Priority::kUrgent && !filter.excluded_patient_id.empty()) {
+        condition = fmt::format(
+            "CASE WHEN (SELECT 1 FROM identifiers WHERE digest = ?8 AND id = request_id) IS NULL THEN {} ELSE FALSE "
+            "END",
+            condition);
+      }
       for (uint64_t lane = get_lane(priority, false); lane <= get_lane(priority, filter.includes_retries); ++lane) {
         selections += fmt::format(
-            "(SELECT request_id FROM reports WHERE destination = ?8 AND lane = {} AND due_us BETWEEN ?{} AND ?7 AND {} "
+            "(SELECT request_id FROM reports WHERE destination = ?9 AND lane = {} AND due_us BETWEEN ?{} AND ?7 AND {} "
             "ORDER BY due_us LIMIT 1), ",
             lane, lane + 1, condition);
       }
     }
   }
   const auto get_bound = [&](uint64_t lane) { return get_min_due_us(transaction, lane); };
+  const std::string patient_digest =
+      compute_identifier_digest(transaction, IdentifierKind::kPatientId, filter.excluded_patient_id);
   const std::vector<std::string> ids =
       transaction.query_ids(fmt::format("SELECT coalesce({}NULL)", selections),
                             {get_bound(0), get_bound(1), get_bound(2), get_bound(3), get_bound(4), get_bound(5),
-                             transaction.get_clock_us(), filter.destination});
+                             transaction.get_clock_us(), patient_digest, filter.destination});
   return ids.empty() ? "" : ids[0];
 }
 
@@ -108,11 +118,12 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, RequestRow& r
   const wire::SpooledRequest& stored = row.stored.value();
   const Lease lease = transaction.create_lease("reports", row.id);
   columns.lease_token = lease->token;
-  columns.due_us = transaction.get_lease_end_us();
+  const uint64_t due_us = std::exchange(columns.due_us, transaction.get_lease_end_us());
   return LeasedReport{
       .lease = lease,
       .destination = destination,
       .study_uid = row.get_image().study_instance_uid(),
+      .patient_id = row.get_image().patient_id(),
       .record = *std::move(record),
       .delivery_context = *row.delivery_context,
       .refusal_count = uint32_t(columns.refusal_count),
@@ -122,7 +133,9 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, RequestRow& r
       .is_report_stored = delivery->is_report_stored() && columns.refusal_count > 0,
       .is_retry = columns.lane.value_or(0) % 2 == 1,
       .skips_query = stored.skips_query(),
-      .site_findings = load_site_findings(stored)};
+      .site_findings = load_site_findings(stored),
+      .is_preview_reduced = stored.is_preview_reduced(),
+      .due_us = due_us};
 }
 
 std::optional<LeasedReport> lease_due_report(Transaction& transaction, const ReportFilter& filter,
@@ -183,6 +196,11 @@ void make_due(UndeliveredReports& reports) {
 void record_start(const LeasedReport& report, std::string_view reference, RequestRow& row, wire::Delivery& delivery) {
   row.stored.value().set_report_reference(std::string(reference));
   row.stored->clear_is_image_outdated();  // Its cause has also held the report, so somebody has released that since.
+  if (!report.skips_query && row.stored->recheck().is_orphaned()) {  // The PACS has confirmed the image since.
+    row.stored->mutable_recheck()->clear_is_orphaned();
+    row.stored->mutable_recheck()->clear_is_image_absent();
+    row.stored->mutable_recheck()->set_revision(row.stored->recheck().revision() + 1);
+  }
   delivery.clear_deferral_count();
   delivery.clear_first_deferral_us();
   delivery.set_start_token(report.lease->token);
@@ -296,7 +314,8 @@ Result<std::optional<WorklistPriority>> ReportQueue::start_message(const LeasedR
 }
 
 Status ReportQueue::record_late_refusal(const ControlIdSource& source, const std::string& cause) {
-  return database_.run_concurrent({}, [&](Transaction& transaction) {
+  std::set<std::string> predecessor_ids;
+  const Status status = database_.run_concurrent({}, [&](Transaction& transaction) {
     const std::vector<std::string> ids = transaction.query_ids("SELECT id FROM requests WHERE id BETWEEN ?1 AND ?2",
                                                                {source.first_id.bytes, source.last_id.bytes});
     for (RequestRow& row : lock_rows(transaction, {ids.begin(), ids.end()})) {
@@ -306,11 +325,14 @@ Status ReportQueue::record_late_refusal(const ControlIdSource& source, const std
       } else if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
         delivery->set_outcome(wire::REPORT_OUTCOME_DROPPED);
         delivery->set_drop_cause(cause);
+        const auto& sent_ids = row.stored.value().sent_predecessor_ids();
+        predecessor_ids.insert(sent_ids.begin(), sent_ids.end());
       }
       save_row(transaction, row);
     }
     return Status();
   });
+  return status.is_ok() ? requeue_replaced_retractions(database_, predecessor_ids) : status;
 }
 
 Status ReportQueue::mark_delivered(const LeasedReport& report) {
@@ -342,7 +364,8 @@ Status ReportQueue::defer_report(const LeasedReport& report, std::string_view ca
         const uint64_t due_us =
             std::min(compute_retry_time_us(transaction, kMinDeferralDelay, delivery.deferral_count()),
                      is_overdue ? kNeverUs : alert_time_us);
-        schedule_retry(columns, row.stored.value().skips_query() || !has_delay ? now_us : due_us,
+        const uint64_t undelayed_us = is_overdue ? now_us : report.due_us;
+        schedule_retry(columns, row.stored.value().skips_query() || !has_delay ? undelayed_us : due_us,
                        fmt::format("{}{}", is_overdue ? kOverduePrefix : "", cause));
       });
 }
@@ -480,7 +503,7 @@ Result<size_t> ReportQueue::drop_destination(const std::string& destination) {
 Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<RequestId> after_id, size_t max_count) {
   return database_.run_read([&](Transaction& transaction) -> Result<std::vector<HeldReport>> {
     std::vector<HeldReport> reports;
-    for (const RequestRow& row : load_rows(
+    for (const RequestRow& row : RowRange(
              transaction,
              list_report_ids(transaction, "hold_cause IS NOT NULL", after_id ? after_id->to_bytes() : "", max_count))) {
       const std::optional<HoldCause> cause = row.get_hold_cause();
@@ -516,12 +539,16 @@ Status ReportQueue::release_hold(RequestId id, const std::optional<Receipt>& rec
 Result<size_t> ReportQueue::release_all_holds(HoldCause max_cause) {
   size_t released_count = 0;
   std::vector<std::string> ids;
+  bool has_more = false;
   do {
     TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
       transaction.get_mutable_state().clear_is_restore_open();
       transaction.get_mutable_state().clear_is_replay_expected();
       ids = list_report_ids(transaction, fmt::format("hold_cause <= {}", int(max_cause)), ids.empty() ? "" : ids.back(),
                             kReleaseBatchSize);
+      const size_t batch_size = select_first_batch(transaction, ids).size();
+      has_more = ids.size() == kReleaseBatchSize || batch_size < ids.size();
+      ids.resize(batch_size);
       std::vector<RequestRow> rows = load_rows(transaction, ids);
       ReleaseEvent release = {max_cause};
       for (const RequestRow& row : rows) {
@@ -534,7 +561,7 @@ Result<size_t> ReportQueue::release_all_holds(HoldCause max_cause) {
       return Status();
     }));
     notify_waiters();
-  } while (ids.size() == kReleaseBatchSize);
+  } while (has_more);
   return released_count;
 }
 

@@ -18,22 +18,26 @@ struct ReportFilter {
   Priority lowest_priority = Priority::kBackfill;
   bool includes_retries = true;  // Reports that the PACS has refused or not confirmed before.
   std::string destination{kPacsDestination};
+  std::string excluded_patient_id;  // Unless it is empty, only that patient's urgent reports match.
 };
 
 struct LeasedReport {
   Lease lease;
   std::string destination;
   std::string study_uid;
+  std::string patient_id;
   RequestRecord record;
   std::string delivery_context;  // May hold patient identifiers: never log or display it.
   uint32_t refusal_count = 0;
   // What start_delivery() stored for the latest superseded reports that may have reached the PACS.
   std::vector<std::string> predecessor_references;
-  std::string preview;            // The scan's pixels for the overlay. Empty if the report has none.
-  bool is_report_stored = false;  // Only the overlay remains. start_delivery() stores this for a retry.
-  bool is_retry = false;          // It was refused or deferred.
-  bool skips_query = false;       // See release_hold().
-  ModelFindings site_findings;    // At the request's acceptance.
+  std::string preview;              // The scan's pixels for the overlay. Empty if the report has none.
+  bool is_report_stored = false;    // Only the overlay remains. start_delivery() stores this for a retry.
+  bool is_retry = false;            // It was refused or deferred.
+  bool skips_query = false;         // See release_hold().
+  ModelFindings site_findings;      // At the request's acceptance.
+  bool is_preview_reduced = false;  // See spool_shares.h.
+  uint64_t due_us = 0;              // Before the lease.
 };
 
 // What the start of an HL7 message stores.
@@ -100,7 +104,7 @@ class ReportQueue {
   Status mark_refused(const LeasedReport& report, std::string_view cause);
   // The PACS has not confirmed the report's image. The report is overdue from the first deferral that follows an
   // uninterrupted series of them by `alert_delay`. `cause` holds no patient identifier. Without `has_delay`, the
-  // report is due again at once, and its next delay does not grow.
+  // report keeps its position in the queue until it is overdue, and its next delay does not grow.
   Status defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay, bool has_delay = true);
   // Counts no refusal, as after a failure to associate. The report is due again after `delay`, or else first.
   // `outage` is the cause of such a failure.

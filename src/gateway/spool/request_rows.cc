@@ -410,6 +410,13 @@ std::string load_preview(Transaction& transaction, const RequestRow& row) {
   return "";
 }
 
+void replace_preview(Transaction& transaction, RequestRow& row, const std::string& preview) {
+  const std::string sealed = transaction.get_key().seal_value("previews", row.id, preview);
+  transaction.execute_statement("UPDATE previews SET preview = ?2 WHERE request_id = ?1", {row.id, sealed});
+  const int64_t added_bytes = std::ssize(sealed) - std::exchange(row.preview_bytes, std::ssize(sealed));
+  transaction.add_counters({.used_bytes = added_bytes, .work_bytes = added_bytes});
+}
+
 std::vector<std::string> list_report_ids(Transaction& transaction, std::string_view condition,
                                          const std::string& after_id, size_t max_count) {
   return transaction.query_ids(

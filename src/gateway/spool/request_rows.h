@@ -113,6 +113,8 @@ bool is_lost_record(const SpoolKey& key, const std::string& id, std::string_view
 std::vector<std::optional<std::string>> load_inputs(Transaction& transaction, std::span<const std::string> ids);
 // Empty if there is none, or if it is damaged.
 std::string load_preview(Transaction& transaction, const RequestRow& row);
+// `row` is saved, and has a preview.
+void replace_preview(Transaction& transaction, RequestRow& row, const std::string& preview);
 
 // The ids above `after_id` of the requests whose row in the table `reports` meets `condition`, in ascending order.
 std::vector<std::string> list_report_ids(Transaction& transaction, std::string_view condition,

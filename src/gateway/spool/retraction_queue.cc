@@ -17,12 +17,15 @@ wire::Delivery* find_hl7_delivery(RequestRow& row) {
 }
 
 // False if a receiver may file both under one order. Without an accession number on both sides, the study stands for
-// it.
+// it, unless the placer's number is equal.
 bool has_separate_order(const wire::ImageIdentifiers& image, const wire::Hl7Subject& subject,
                         const wire::ImageIdentifiers& other_image, const wire::Hl7Subject& other_subject) {
-  return subject.accession_number().empty() || other_subject.accession_number().empty()
-             ? image.study_instance_uid() != other_image.study_instance_uid()
-             : subject.accession_number() != other_subject.accession_number();
+  if (!subject.accession_number().empty() && !other_subject.accession_number().empty()) {
+    return subject.accession_number() != other_subject.accession_number();
+  }
+  return image.study_instance_uid() != other_image.study_instance_uid() &&
+         (subject.placer_order_number().empty() ||
+          subject.placer_order_number() != other_subject.placer_order_number());
 }
 
 // A bit for each of list_sent_subjects().
@@ -48,7 +51,8 @@ void queue_order_retraction(Transaction& transaction, RequestRow& row, uint32_t 
   }
 }
 
-// The deliveries of the successors whose messages a receiver may file in place of the one with `subject`.
+// The delivered or undelivered messages of the successors, if a receiver may file them in place of the one with
+// `subject`.
 std::vector<wire::Delivery> list_replacements(Transaction& transaction, const RequestRow& row,
                                               const wire::Hl7Subject& subject) {
   std::vector<wire::Delivery> deliveries;
@@ -56,8 +60,9 @@ std::vector<wire::Delivery> list_replacements(Transaction& transaction, const Re
   for (std::optional<RequestRow> next = row; next && next->stored && visited_ids.insert(next->id).second;
        next = load_row(transaction, std::string(next->stored->superseding_id()))) {
     const wire::Delivery* delivery = find_hl7_delivery(*next);
-    if (next->id != row.id && delivery != nullptr && delivery->outcome() != wire::REPORT_OUTCOME_DROPPED &&
-        delivery->outcome() != wire::REPORT_OUTCOME_CANCELLED &&
+    if (next->id != row.id && delivery != nullptr &&
+        (delivery->outcome() == wire::REPORT_OUTCOME_UNSPECIFIED ||
+         delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) &&
         !has_other_patient(row.get_image(), next->get_image()) &&
         !has_separate_order(row.get_image(), subject, next->get_image(),
                             get_sent_subject(*delivery, next->get_image()))) {
@@ -144,7 +149,9 @@ uint32_t compute_former_order_mask(const wire::SpooledRequest& stored, const std
   }
   wire::ImageIdentifiers image;
   image.set_study_instance_uid(study_uid);
-  return select_other_orders(stored, image, create_hl7_subject({.accession_number = accession_number}));
+  wire::Hl7Subject subject = create_hl7_subject({.accession_number = accession_number});
+  subject.set_placer_order_number(delivery->sent_subject().placer_order_number());  // C-FIND does not return it.
+  return select_other_orders(stored, image, subject);
 }
 
 Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t subject_mask) {
@@ -153,6 +160,19 @@ Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t s
       queue_order_retraction(transaction, *row, subject_mask);
       row->stored->set_is_withdrawn(true);
       save_row(transaction, *row);
+    }
+    return Status();
+  });
+}
+
+Status requeue_replaced_retractions(SpoolDatabase& database, const std::set<std::string>& predecessor_ids) {
+  return predecessor_ids.empty() ? Status() : database.run_concurrent({}, [&](Transaction& transaction) {
+    for (RequestRow& row : lock_rows(transaction, predecessor_ids)) {
+      if (const wire::Delivery* delivery = find_hl7_delivery(row)) {
+        const uint32_t omitted_mask = delivery->is_retraction_omitted() ? delivery->former_order_mask() : 0;
+        queue_retraction(transaction, row, row.stored.value().recheck().is_retracted() ? UINT32_MAX : omitted_mask);
+        save_row(transaction, row);
+      }
     }
     return Status();
   });

@@ -41,6 +41,9 @@ uint32_t compute_former_order_mask(const wire::SpooledRequest& stored, const std
 // Queues those of them whose retraction was never queued for that cause. A resend of the image then gets a new request.
 Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t subject_mask);
 
+// For the predecessors of a message that the receiver has refused after its commit, and that thus replaces none.
+Status requeue_replaced_retractions(SpoolDatabase& database, const std::set<std::string>& predecessor_ids);
+
 // An erasure would delete the identifiers that a queued retraction needs, so this returns kUnavailable if one of `ids`
 // has one.
 Status check_no_retraction(Transaction& transaction, std::span<const std::string> ids);

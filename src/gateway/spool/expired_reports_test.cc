@@ -1,0 +1,61 @@
+#include "gateway/spool/expired_reports.h"
+
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+class ExpiredReportTest : public testing::SpoolFixture {
+ protected:
+  static wire::SpooledRequest create_sent_request(const std::string& patient_id) {
+    wire::SpooledRequest stored;
+    stored.set_interface(uint32_t(Interface::kDicom));
+    stored.set_report_reference("reference");
+    stored.set_input_checksum("checksum");
+    stored.mutable_origin()->mutable_identifiers()->set_sop_instance_uid("2.25.1");
+    stored.mutable_origin()->mutable_identifiers()->set_patient_id(patient_id);
+    return stored;
+  }
+  void expire_request(const wire::SpooledRequest& stored) {
+    run_in_transaction([&](Transaction& transaction) {
+      store_expired_report(transaction, RequestId::generate(get_system_random()).to_bytes(), stored);
+    });
+  }
+  size_t count_former_results(const std::string& patient_id) {
+    return list_former_results(spool_->get_database(), create_sent_request(patient_id), "")->size();
+  }
+};
+
+TEST_F(ExpiredReportTest, ResultOfAMergedPatientIsFoundAndARetractedOneIsNot) {
+  wire::SpooledRequest stored = create_sent_request("FORMER");
+  stored.mutable_recheck()->set_is_orphaned(true);
+  stored.mutable_recheck()->set_is_retracted(true);
+  expire_request(stored);
+  EXPECT_EQ(count_former_results("RIGHT"), 0U);
+  stored.mutable_recheck()->clear_is_retracted();
+  expire_request(stored);
+  EXPECT_EQ(count_former_results("RIGHT"), 1U);
+  EXPECT_EQ(count_former_results("FORMER"), 0U);
+}
+
+TEST_F(ExpiredReportTest, IsErasedOnlyWithItsPatient) {
+  expire_request(create_sent_request("ERASED"));
+  expire_request(create_sent_request("KEPT"));
+  ASSERT_TRUE(erase_expired_reports(spool_->get_database(), {.value = "ERASED", .issuer = "OTHER"}).is_ok());
+  EXPECT_EQ(count_former_results("RIGHT"), 2U);
+  ASSERT_TRUE(erase_expired_reports(spool_->get_database(), {.value = "ERASED"}).is_ok());
+  EXPECT_EQ(count_former_results("RIGHT"), 1U);
+  EXPECT_EQ(count_former_results("KEPT"), 0U);
+}
+
+TEST_F(ExpiredReportTest, IsDeletedAfter400Days) {
+  expire_request(create_sent_request("FORMER"));
+  for (const auto& [day_count, expected_count] : {std::pair(399, 1U), {2, 0U}}) {
+    database_time_ = database_time_.load() + std::chrono::days(day_count);
+    run_in_transaction(delete_old_expired_reports);
+    EXPECT_EQ(count_former_results("RIGHT"), expected_count);
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::gateway
