@@ -117,7 +117,9 @@ class History:
             document["request_id"] = document.get("request_id") or by_overlay_uid.get(document["uid"])
             self.documents[document["study"]].append(document)
             if document["request_id"] in self.requests:
-                self.requests[document["request_id"]]["documents"].append(document)
+                (request := self.requests[document["request_id"]])["documents"].append(document)
+                if "status" not in request:  # It may have been bound and erased after its last description.
+                    request["version"] = request["version"] or document.get("version")
         self.story_requests = defaultdict(list)
         for request in sorted(self.requests.values(), key=lambda request: request["accepted_s"]):
             self.story_requests[request["story"]].append(request)

@@ -11,6 +11,7 @@ from pathlib import Path
 from harness.json_lines import Json, parse_json_lines
 from harness.programs import Program
 from harness.record.deployment.models import compute_references
+from harness.record.deployment.scan_files import get_story_number
 
 RESULT_KEYS = ("is_out_of_range", "logits_fixed_point", "scores", "heat_maps_fixed_point")
 
@@ -69,6 +70,8 @@ def load_references(program: Program, directory: Path, record: Json) -> dict[str
         story_versions[story] |= {
             view.get("model_version") for view in [body, *body.get("requests", []), *event.get("lines", [])]
         } & files.keys()
+    for event in (event for event in record["peers"] if "version" in event):
+        story_versions[get_story_number(event["study"])] |= {event["version"]} & files.keys()
     for story, versions in story_versions.items():
         for version in versions:
             seeds[files[version]] |= story_seeds[story]

@@ -55,6 +55,10 @@ def create_image(study_number: int, image_number: int, pixel_seed: int, **change
     return image | {"patient": patient, "name": f"Invented^{patient}", "accession": f"ACCN{study_number}"} | changes
 
 
+def get_story_number(study: str) -> int:
+    return int(study.removeprefix("2.25.7"))
+
+
 def encode_instance(image: Json) -> bytes:
     """An `image` with `listed_uids` is a rejection note."""
     attributes = {

@@ -8,10 +8,7 @@ from harness.record.checker.history import History, Request
 from harness.record.checker.limits import CLOCK_TOLERANCE_S
 from harness.record.checker.pacs_states import list_pacs_states, may_be_wrong
 from harness.record.deployment.models import REPORTED_MODEL_NAMES
-
-
-def get_story_number(study: str) -> int:
-    return int(study.removeprefix("2.25.7"))
+from harness.record.deployment.scan_files import get_story_number
 
 
 def check_document_contents(history: History, document: Json, request: Request) -> None:

@@ -22,11 +22,11 @@ def get_first_binding_view_s(request: Request) -> float:
 
 
 def check_bindings(history: History) -> None:
-    """Only a pending request that was accepted in an outage has no version, until a client has seen one."""
+    """Only a request without a result that was accepted in an outage has no version, until a client has seen one."""
     for request in history.requests.values():
         for exchange, view in request["views"]:
             version, time_s = view["model_version"], exchange["time_s"]
-            is_bound = view["status"] != "pending" or (
+            is_bound = view["status"] == "succeeded" or (
                 exchange["start_s"] > get_first_binding_view_s(request) and not request["is_restored"]
             )
             if view["model"] != request["model"] or (version != request["version"] if version else is_bound):
