@@ -51,3 +51,12 @@ The C++ tests outside the simulator passed every run with such stops.
 A stop of 2 s or more still fails some tests, since the product then rightly refuses: PostgreSQL ends an idle transaction, and an equal resend
 releases no hold. One of 31 runs of `test_scans_behind_running_scans_are_submitted_again` failed with stops of up to 2.5 s, for an unknown cause.
 `config reload` fails if its first probe of the node takes 1.5 s. Two failures come from SIGSTOP itself: the gateway kills a stopped decoder, and a blocking TLS read with a timeout returns `EINTR`.
+
+## What was restored
+
+- A sender repeats a delayed message only if it has taken over 1 s, or if a gateway has logged over 1 s without a transaction. One of the two precedes every right refusal. A watchdog in the
+  test's process would be independent of the product, but sees neither a stall of the database nor one of a single process.
+- PostgreSQL syncs its files again, and the URLs have no `connect_timeout`. The product retries at its start, and its default is now 3, which libpq rounds down to at least 2 s. A silent host
+  costs a failover 1 s more. The poll without a standby waits 5 s again. The takeover's test still needs idle cores, since it bounds a time.
+- `test_move_keeps_the_mark_of_a_restore` has `live_timeout_s = 5` again, and writes nothing into the restored or moved spool. Only the history that the restore discards gets a later deadline, so
+  that its success needs no fast restart.

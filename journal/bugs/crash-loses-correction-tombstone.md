@@ -11,3 +11,6 @@
 **Cost.** With PostgreSQL, one query for each resend, and one in each second's maintenance.
 
 **Test.** `NoteTest.RepeatedCorrectionIsConfirmedWithTheTombstoneOfACrashedGateway`.
+
+**The script** paused the gateway at the message that supersedes the request, which no longer has the commit. A copy pauses it at each later message until one commits, and requires that it never
+answers. That copy holds.

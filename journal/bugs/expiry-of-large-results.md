@@ -11,7 +11,8 @@ further batches for 250 ms. The start expires nothing.
 
 **Rejected.** Deleting without loading: only the authenticated record can confirm an expiry.
 
-**Still open.** The gateway now starts and serves, but the second script still printed a peak of 3,683 MiB (one run), whose cause is not analysed.
+**Still open.** The gateway now starts and serves, but the second script still prints a peak of about 3,700 MiB. That is the maximum of all its ended child processes, and its source is not analysed.
+[A benchmark](concurrent-reads-exceed-memory.md) that reads the gateway's own peak has 100 MiB for the expiry of 80 results of 16 MiB.
 
 **Cost.** One transaction more per second, and one round trip for each batch.
 

@@ -19,3 +19,12 @@ would starve responses on a busy gateway.
 runs on its I/O threads.
 
 **Test.** `test_no_scan_waits_for_the_response_with_another_scans_mask` stalls the formatting, and requires that the next scan reaches the servers.
+
+**Every interface.** `tests/known_issues/privacy/result_changes_server_timing.py` compares the times and the number of a server's reads for two results within range and one out of range.
+It is statistical, so it is among the slow scripts. The highest area under the ROC curve of any feature, on 4 shared cores at a load average of about 85, which lowers its power:
+
+| Build | Trials per result | HTTP | V2 | DICOM and HL7 | `study` | `infer` |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 20 | 0.95 | | | | |
+| With the fix | 20 | 0.65 | 0.59 | 0.73 | 0.75 | 0.71 |
+| With the fix, to check the three highest | 60 | | | 0.62 | 0.57 | 0.62 |

@@ -9,3 +9,5 @@
 **Fix.** The guide's command asks for a writable server, and stops at the first error.
 
 **Test.** `tests/test_spool_dump.py`, which runs the guide's commands with the standby first in the URL.
+
+**The script** read the commands from the guide's prose, and expected 404. A copy that runs the guide's shell blocks and expects 410 for the lost request holds.

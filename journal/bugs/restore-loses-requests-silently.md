@@ -17,3 +17,5 @@ That tester agreed, also for `restore_command_meets_standby`, which expects 404.
 
 **Tests.** That file, on both databases, and the former expected failure `test_restored_request_that_had_succeeded_never_shows_failed`.
 `test_move_keeps_the_mark_of_a_restore` expected `failed` with a remark for such a request, and now expects 410.
+
+A further copy of the script accepts 410 only for a request that `/v1/requests/lost` lists, and never without the restore. It holds.

@@ -14,4 +14,5 @@ New scans do not depend on that file, but the [request log](../request-log.md) s
 **Cost.** One thread.
 
 **Test.** `test_stalled_tombstone_volume_stops_no_evaluation` stalls only the tombstone file, and `test_gateway_confirms_no_scan_while_its_request_log_cannot_be_written` only the log.
-No test stalls both, as an independent reviewer (a model) has objected. The tester's script then gets no confirmed scan, and ends in its set-up.
+`test_stall_of_the_tombstone_file_and_the_request_log_stops_no_confirmed_scan` stalls both, as an independent reviewer (a model) demanded. The tester's script gets no confirmed scan during
+the stall. A copy confirms 20 scans first and keeps them pending until the stall: all end, and the gateway is unready throughout.
