@@ -197,17 +197,18 @@ def export_edited_ledger(cluster, statement, export):
     cluster.run_twinfer("ledger", "export", data_directory, "--output", export)
 
 
+def read_bundle_ids(path):
+    with (
+        contextlib.suppress(sqlite3.OperationalError),
+        contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database,
+    ):
+        return set(database.execute("SELECT bundle_id FROM consumed_bundles"))
+    return set()
+
+
 def test_a_pair_that_loses_both_ledgers_gets_them_back_without_a_failed_attempt(start_cluster, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 5)
     names = get_server_names(0)
-
-    def read_bundle_ids(path):
-        with (
-            contextlib.suppress(sqlite3.OperationalError),
-            contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database,
-        ):
-            return set(database.execute("SELECT bundle_id FROM consumed_bundles"))
-        return set()
 
     with start_cluster(pairs=2, dealers=1, round_trip_ms=200) as cluster:
         ledgers = [cluster.get_node_directory(name) / "data/ledger.sqlite" for name in names]
@@ -236,6 +237,26 @@ def test_a_pair_that_loses_both_ledgers_gets_them_back_without_a_failed_attempt(
         assert [cluster.get_metric(name, "twinfer_failed_attempts_total") for name in names] == [0, 0]
     report = json.loads(run_twinfer("audit", *(ledger.parent for ledger in ledgers), "--json").stdout)
     assert report["consumed_bundle_count"] >= len(bundle_ids) + 100 >= 105
+
+
+def test_a_pair_gets_its_ledger_from_the_former_holder_of_the_copy(start_cluster, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 5)
+    with start_cluster(pairs=3, dealers=1, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        cluster.stop_nodes([*get_server_names(1), *get_server_names(2)], signal.SIGTERM)
+        run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear")
+        cluster.stop_nodes(names := get_server_names(0), signal.SIGTERM)
+        ledgers = [cluster.get_node_directory(name) / "data/ledger.sqlite" for name in names]
+        bundle_ids = read_bundle_ids(ledgers[0])
+        # Pair 2 was the next one before pair 1 was added.
+        copy = cluster.get_node_directory("pair2-party0") / f"data/ledger.sqlite.{names[0]}.copy"
+        with contextlib.closing(sqlite3.connect(ledgers[0])) as database:
+            database.execute("VACUUM INTO ?", [str(copy)])
+        for path in [path for ledger in ledgers for path in ledger.parent.glob("ledger.sqlite*")]:
+            path.unlink()
+        cluster.restart_nodes([*get_server_names(2), *get_server_names(1), *names])
+        assert len(bundle_ids) >= 5
+        wait_until(lambda: all(read_bundle_ids(ledger) == bundle_ids for ledger in ledgers), 120)
 
 
 def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster, run_twinfer, tmp_path):

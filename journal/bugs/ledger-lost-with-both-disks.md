@@ -10,12 +10,15 @@
 A process starts its rounds after its first session's catch-up, so that after the loss of one disk only the partner sends the records. If a round restores any, the server drains its session, and the next one gives them to the partner.
 
 **What failed.** The first form ended that session at once, which failed accepted attempts (found by the recorded promise check, run by a model). It also took the server's name from the request instead of the certificate (found by an independent reviewer, a model).
+And it asked only the next server, so a pair that was added meanwhile hid the copy (`added_pair_hides_ledger_copy`, by an independent tester, a model). Each process now also has one round with every other server of its operator that has a copy.
 
 | Rejected | Why |
 |---|---|
 | Append the records to the holder's own ledger | Its partner and its holder would copy them on, until every server had the whole fleet's |
 | A third synchronous copy | Every scan would wait for another pair, and one surviving pair must serve |
 | A daily export timer | It leaves a day |
+
+**Left.** `ledger export` takes a copy only as the `ledger.sqlite` of a directory, which matters if the pair never returns. A former holder keeps its copy.
 
 **Limit.** A record of which every copy is lost: those of the last 5 s, or of a pair that reaches no other. `seed_uses` is copied to no server. No bundle is reused, since none outlives its session.
 

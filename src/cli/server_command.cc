@@ -58,7 +58,8 @@ class ServerService final : public node::NodeService {
                               .plans_in_parallel = true,
                               .planner = &planner_,
                               .ledger_copies = {&ledger_copy_executor_,
-                                                std::bind_front(ledger::open_ledger_copy, config.data_directory)}}));
+                                                std::bind_front(ledger::open_ledger_copy, config.data_directory),
+                                                ledger::list_ledger_copies(config.data_directory)}}));
     return {};
   }
 

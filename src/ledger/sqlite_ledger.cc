@@ -272,6 +272,18 @@ Result<std::unique_ptr<Ledger>> open_ledger_copy(const std::filesystem::path& da
   return open_ledger_file(fmt::format("{}.{}.copy", get_ledger_path(data_directory).string(), server_name));
 }
 
+std::set<std::string> list_ledger_copies(const std::filesystem::path& data_directory) {
+  const std::string prefix = get_ledger_path("").string() + ".";
+  std::set<std::string> names;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory, error)) {
+    if (const std::string stem = entry.path().stem(); entry.path().extension() == ".copy" && stem.starts_with(prefix)) {
+      names.insert(stem.substr(prefix.size()));
+    }
+  }
+  return names;
+}
+
 Result<uint64_t> read_ledger_version(SqliteDatabase& database, std::string_view schema_name) {
   return read_format_version(database, schema_name, kFormat);
 }

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "ledger/ledger.h"
 
@@ -22,6 +23,8 @@ Result<std::unique_ptr<Ledger>> open_sqlite_ledger(const std::filesystem::path& 
 // The same for this server's copy of another's ledger. Its name is matched by the runbook's `ledger.sqlite*`.
 Result<std::unique_ptr<Ledger>> open_ledger_copy(const std::filesystem::path& data_directory,
                                                  const std::string& server_name);
+// The servers whose copies are in `data_directory`.
+std::set<std::string> list_ledger_copies(const std::filesystem::path& data_directory);
 
 // Checks the magic of the attached database `schema_name`, and returns its format version if this release reads it.
 Result<uint64_t> read_ledger_version(storage::SqliteDatabase& database, std::string_view schema_name);

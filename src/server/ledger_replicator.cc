@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kLedgerCopyInterval = std::chrono::seconds(5);
 constexpr Duration kLedgerCopyPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kLedgerCopyConnectTimeout = std::chrono::seconds(2);
 constexpr Duration kLedgerCopyResponseTimeout = std::chrono::seconds(30);
 
 }  // namespace
@@ -39,39 +40,56 @@ LedgerReplicator::LedgerReplicator(EventLoop& loop, transport::Network& network,
       storage_(std::move(storage)),
       callbacks_(std::move(callbacks)) {
   if (storage_.executor != nullptr) {
-    finish_round({});
+    holder_round_time_ = loop.get_time() + kLedgerCopyInterval;
+    loop_.post_after(kLedgerCopyInterval, lifetime_.bind_callback([this] { start_due_round(); }));
   }
 }
 
-const config::Endpoint* LedgerReplicator::find_holder() const {
+std::vector<const config::Endpoint*> LedgerReplicator::list_other_servers() const {
+  std::vector<const config::Endpoint*> servers;
   const std::vector<config::PairEntry>& pairs = config_.node.cluster.pairs;
   for (size_t offset = 1; offset < pairs.size(); ++offset) {
     const config::Endpoint& server =
         pairs[(config_.location.pair_index + offset) % pairs.size()].servers[get_party_index(config_.location.party)];
     if (server.identity.organisation == config_.node.identity.organisation) {
-      return &server;
+      servers.push_back(&server);
     }
   }
-  return nullptr;
+  return servers;
 }
 
-void LedgerReplicator::start_round() {
+void LedgerReplicator::start_due_round() {
   has_partners_records_ = has_partners_records_ || callbacks_.has_partners_records();
-  const config::Endpoint* holder = find_holder();
-  if (holder == nullptr || !has_partners_records_) {
-    finish_round({});
-    return;
+  std::vector<const config::Endpoint*> servers = list_other_servers();
+  const bool is_holder_due = loop_.get_time() >= holder_round_time_;
+  if (is_holder_due) {
+    holder_round_time_ = loop_.get_time() + kLedgerCopyInterval;
+  } else if (!servers.empty()) {
+    servers.erase(servers.begin());
+    std::erase_if(servers, [this](const auto* server) { return visited_names_.contains(server->identity.name); });
   }
+  if (servers.empty() || !has_partners_records_) {
+    loop_.post_after(holder_round_time_ - loop_.get_time(), lifetime_.bind_callback([this] { start_due_round(); }));
+  } else {
+    start_round(*servers[is_holder_due ? 0 : visit_count_++ % servers.size()], is_holder_due);
+  }
+}
+
+void LedgerReplicator::start_round(const config::Endpoint& server, bool is_holder) {
   const auto send_first_request = [this] {
     round_->exchange.emplace(ledger_writer_);
     wire::LedgerExchange request;
     request.set_is_first(true);
+    request.set_needs_stored_copy(!round_->is_with_holder);
     send_request(request);
   };
   round_ = std::make_unique<Round>();
-  round_->link = std::make_unique<transport::ModelStoreLink>(loop_, network_, *holder, kLedgerCopyResponseTimeout,
+  round_->server_name = server.identity.name;
+  round_->is_with_holder = is_holder;
+  round_->link = std::make_unique<transport::ModelStoreLink>(loop_, network_, server, kLedgerCopyResponseTimeout,
                                                              send_first_request,
                                                              [this](const Error& error) { finish_round(error); });
+  round_->link->set_connect_timeout(kLedgerCopyConnectTimeout);
 }
 
 void LedgerReplicator::send_request(const wire::LedgerExchange& request) {
@@ -103,17 +121,31 @@ void LedgerReplicator::finish_round(const Status& status) {
     spdlog::log(is_disk_error ? spdlog::level::warn : spdlog::level::debug, "cannot copy the ledger: {}",
                 status.get_error().message);
   }
-  if (round_ != nullptr && round_->exchange && round_->exchange->has_received_records()) {
+  if (round_->exchange && round_->exchange->has_received_records()) {
     spdlog::warn("restored ledger records from the copy on another server; draining the session for a new catch-up");
     loop_.post(lifetime_.bind_callback([this] { callbacks_.on_restored(); }));
   }
+  const bool is_visited = status.is_ok() || status.get_error().code == ErrorCode::kNotFound;
+  if (is_visited) {
+    visited_names_.insert(round_->server_name);
+  }
+  if (round_->is_with_holder) {
+    holder_round_time_ = loop_.get_time() + kLedgerCopyInterval;
+  }
+  const Duration delay = is_visited || round_->is_with_holder
+                             ? Duration::zero()
+                             : std::max(holder_round_time_ - loop_.get_time(), Duration::zero());
   round_.reset();
-  loop_.post_after(kLedgerCopyInterval, lifetime_.bind_callback([this] { start_round(); }));
+  loop_.post_after(delay, lifetime_.bind_callback([this] { start_due_round(); }));
 }
 
 Result<wire::LedgerExchange> LedgerReplicator::answer_exchange(const wire::LedgerExchange& request) {
   if (storage_.executor == nullptr || !config_.node.cluster.find_server(request.server_name())) {
     return make_error(ErrorCode::kPermissionDenied, "this server holds no copy of that ledger");
+  }
+  if (request.needs_stored_copy() && !copies_.contains(request.server_name()) &&
+      !storage_.stored_names.contains(request.server_name())) {
+    return make_error(ErrorCode::kNotFound, "this server has no copy of that ledger");
   }
   const auto [entry, is_new] = copies_.try_emplace(request.server_name());
   if (is_new) {

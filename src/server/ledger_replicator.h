@@ -2,9 +2,12 @@
 // its records back. It also holds the previous server's copy.
 //
 // Each round is a LedgerCatchUp between the ledger and its copy, whose messages travel in requests and responses.
+// The next server changes with the cluster file, so each process also has one round with every other one that has a
+// copy.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "config/node_config.h"
 #include "server/session/ledger_catch_up.h"
@@ -15,6 +18,7 @@ namespace twinfer::server {
 struct LedgerCopyStorage {
   Executor* executor = nullptr;  // Its tasks block on the copies. Without it, as in simulations, there are none.
   std::function<Result<std::unique_ptr<ledger::Ledger>>(const std::string& server_name)> open_copy;
+  std::set<std::string> stored_names;  // Of the servers whose copies existed at the start.
 };
 
 // Used on the server's event loop. The references outlive it.
@@ -53,13 +57,17 @@ class LedgerReplicator {
     std::optional<Exchange> exchange;
   };
   struct Round {
+    std::string server_name;
+    bool is_with_holder = false;
     std::unique_ptr<transport::ModelStoreLink> link;
     std::optional<Exchange> exchange;
     Lifetime lifetime;
   };
 
-  const config::Endpoint* find_holder() const;
-  void start_round();
+  // The first is the holder.
+  std::vector<const config::Endpoint*> list_other_servers() const;
+  void start_due_round();
+  void start_round(const config::Endpoint& server, bool is_holder);
   void send_request(const wire::LedgerExchange& request);
   void handle_response(const wire::LedgerExchange& response);
   void finish_round(const Status& status);
@@ -72,6 +80,9 @@ class LedgerReplicator {
   const LedgerCopyStorage storage_;
   Callbacks callbacks_;
   bool has_partners_records_ = false;
+  TimePoint holder_round_time_;
+  std::set<std::string> visited_names_;
+  size_t visit_count_ = 0;
   std::unique_ptr<Round> round_;
   std::map<std::string, Copy> copies_;  // By server name.
   Lifetime lifetime_;
