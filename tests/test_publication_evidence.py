@@ -100,6 +100,7 @@ def test_the_advice_leads_to_a_publication(publish_remotely, compile_model, onnx
         np.asarray(Image.open(originals[0])), 8, ViewPosition="", WindowCenter=128, WindowWidth=256
     )
     flags = write_expected_scores(onnx_path, originals, [write_dataset(dataset, tmp_path / "scan.dcm"), *originals[1:]])
+    flags += FILE_WINDOWING
     assert "Not ready" not in compile_model(onnx_path, *flags, calibration=directory).stdout
     result = publish_remotely(tmp_path / "model.twm")
     assert result.returncode == 0, result.stderr
@@ -140,6 +141,29 @@ def test_png_rows_do_not_confirm_a_windowing(windowing_flags, compile_model, onn
     assert "Matches --expected-scores" in report
     assert ". 0 of them can show" in report
     assert "no DICOM file with an uncertain score shows the --windowing" in report
+
+
+@pytest.mark.parametrize(
+    ("has_window", "windowing_flags", "is_conclusive"),
+    [(True, [], True), (False, [], False), (False, ["--windowing", "min-max"], True)],
+)
+def test_only_files_with_a_window_confirm_the_default_windowing(
+    has_window, windowing_flags, is_conclusive, compile_model, onnx_path, unseen_scans, tmp_path
+):
+    """Without a window, a file's own windowing is that by its extremes."""
+    originals = write_originals(tmp_path / "originals", unseen_scans)
+    files = []
+    for original in originals:
+        levels = np.array(Image.open(original))
+        levels[0, :2] = 0, 255
+        Image.fromarray(levels).save(original)
+        samples = levels.astype(np.uint16) * 4
+        if has_window:
+            samples[levels == 255] = 4095
+        window = {"WindowCenter": 510.5, "WindowWidth": 1021} if has_window else {}
+        files.append(write_dataset(create_image_dataset(samples, 12, **window), original.with_suffix(".dcm")))
+    report = compile_model(onnx_path, *write_expected_scores(onnx_path, originals, files), *windowing_flags).stdout
+    assert (". 0 of them can show" not in report) == is_conclusive, report
 
 
 def write_mask_means(onnx_path, scans, preprocess_image, decimal_count=8):

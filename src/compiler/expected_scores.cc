@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
 #include <numeric>
 #include <set>
 
@@ -11,6 +10,7 @@
 #include "compiler/model_description.h"
 #include "compiler/pipeline_search.h"
 #include "imaging/dicom_attributes.h"
+#include "model/contract.h"
 #include "model/evaluator.h"
 #include "model/masks.h"
 #include "model/scan_input.h"
@@ -139,6 +139,36 @@ Status check_mask_means(PipelineSearch& search, const ScoreTable& actual, const 
                     expected.scans[row].scores[column], describe_cause(cause, explained_error));
 }
 
+// One for each of list_checked_labels().
+std::vector<double> list_checked_scores(const model::Manifest& manifest, const model::Evaluation& evaluation) {
+  model::Prediction prediction = model::compute_prediction(manifest, evaluation.logits_fixed_point);
+  for (const model::HeatMap& mask : prediction.masks) {
+    prediction.scores.push_back(ChannelVector::Map(mask.values.data(), std::ssize(mask.values)).mean());
+  }
+  return std::move(prediction.scores);
+}
+
+// Whether each other windowing would miss `limit` on one of `scans`. A file without a window cannot tell its own
+// windowing from that by its extremes.
+bool excludes_other_windowings(model::Manifest manifest, const model::Evaluator& evaluator,
+                               imaging::DecoderPool& decoders, std::span<const ExpectedScan> scans, double limit) {
+  const auto has_other_scores = [&](const ExpectedScan& scan) -> Result<bool> {
+    TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scan.path, imaging::kMaxFileByteCount));
+    TWINFER_ASSIGN_OR_RETURN(const RingArray input, model::prepare_scan(decoders, manifest, contents));
+    TWINFER_ASSIGN_OR_RETURN(const model::Evaluation evaluation, evaluator.evaluate_with_clamp_count(input));
+    return !std::ranges::equal(list_checked_scores(manifest, evaluation), scan.scores,
+                               [&](double actual, double expected) { return std::abs(actual - expected) <= limit; });
+  };
+  const imaging::Windowing declared = manifest.preprocessing.windowing;
+  return std::ranges::all_of(model::kWindowingNames, [&](const auto& entry) {
+    manifest.preprocessing.windowing = entry.second;
+    return entry.second == declared || std::ranges::any_of(scans, [&](const ExpectedScan& scan) {
+             const Result<bool> is_excluded = has_other_scores(scan);
+             return !is_excluded.is_ok() || *is_excluded;
+           });
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> list_checked_labels(const model::Manifest& manifest) {
@@ -190,9 +220,7 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
   imaging::DecoderPool decoders({.process_count = get_available_core_count()});
   std::vector<RowKind> kinds(expected.scans.size());
   std::vector<model::Digest> input_digests(kinds.size());
-  // Only a DICOM file has a windowing. A vendor without one can only accept the file's own.
-  std::atomic<bool> is_windowing_known =
-      options.is_windowing_declared && manifest.preprocessing.windowing == imaging::Windowing::kFromFile;
+  std::vector<uint8_t> dicom_flags(kinds.size());  // Of the rows with an uncertain score.
   const auto score_scan = [&](size_t index) -> Result<std::vector<double>> {
     const ExpectedScan& scan = expected.scans[index];
     TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scan.path, imaging::kMaxFileByteCount));
@@ -204,16 +232,10 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
       return scan.scores;  // A hospital gets no score that could differ.
     }
     kinds[index] = classify_row(preview, scan.scores, manifest.preprocessing, tolerance);
-    if (imaging::is_dicom(contents) && !are_all_saturated(scan.scores, tolerance)) {
-      is_windowing_known = true;
-    }
+    dicom_flags[index] = uint8_t{imaging::is_dicom(contents) && !are_all_saturated(scan.scores, tolerance)};
     input_digests[index] = model::compute_digest(
         {Bytes(reinterpret_cast<const uint8_t*>(input.data()), input.size() * sizeof(*input.data()))});
-    model::Prediction prediction = model::compute_prediction(manifest, evaluation.logits_fixed_point);
-    for (const model::HeatMap& mask : prediction.masks) {
-      prediction.scores.push_back(ChannelVector::Map(mask.values.data(), std::ssize(mask.values)).mean());
-    }
-    return std::move(prediction.scores);
+    return list_checked_scores(manifest, evaluation);
   };
   std::vector<Result<std::vector<double>>> rows(expected.scans.size(), std::vector<double>());
   run_in_parallel(rows.size(), [&](size_t index) { rows[index] = score_scan(index); });
@@ -227,6 +249,15 @@ Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, c
         describe_difference(actual, expected, list_checked_labels(manifest), limit));
   }
   ScoreEvidence evidence = {.row_count = kinds.size(), .max_score_error = error};
+  std::vector<ExpectedScan> dicom_scans;
+  for (size_t index = 0; index < kinds.size(); ++index) {
+    dicom_scans.insert(dicom_scans.end(), dicom_flags[index], expected.scans[index]);
+  }
+  // Only a DICOM file has a windowing, so a vendor without one can only declare the file's own.
+  const bool is_windowing_known =
+      options.is_windowing_declared
+          ? manifest.preprocessing.windowing == imaging::Windowing::kFromFile || !dicom_scans.empty()
+          : excludes_other_windowings(manifest, evaluator, decoders, dicom_scans, compute_limit(expected, tolerance));
   const bool has_rounded_means =
       model::count_mask_elements(manifest) > 0 && expected.rounding_error > std::pow(10.0, -kMinMaskMeanDecimalCount);
   const RowKind best_kind = has_rounded_means    ? RowKind::kRoundedMeans

@@ -17,7 +17,7 @@ enum class RowKind : uint8_t {
   kSaturated,        // The scores hardly depend on the input.
   kDuplicate,        // An earlier conclusive row has the same input.
   kRoundedMeans,     // The masks' means have too few decimals to show a wrong resize filter.
-  kNoWindowing,      // No row shows the windowing, and the vendor has not declared that it has none of its own.
+  kNoWindowing,      // No row shows the windowing, and no declaration of the vendor settles it.
 };
 
 struct ScoreEvidence {
