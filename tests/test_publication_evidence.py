@@ -232,16 +232,21 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
         ("first_layer", "the first layer's weights from the heat map"),
         ("first_activation", "the first layer's weights from the heat map"),
         ("features", "the weights between the 8 channels of the heat map"),
+        ("smaller_features", "the weights between the 8 channels of the heat map"),
+        ("larger_features", "the weights between the 8 channels of the heat map"),
         ("attention", CALIBRATION_ADVICE),
         ("class_activation", CALIBRATION_ADVICE),
     ],
 )
 def test_heat_map_that_reveals_weights_is_refused(form, expected_message, publish_remotely, compile_model, tmp_path):
     builder = GraphBuilder()
-    maps = {"first_layer": builder.add_convolution("image", 2, 1, SIZE // 4, SIZE // 4)}
+    maps = {"first_layer": builder.add_convolution("image", 2, 1, 3, 3)}
     maps["first_activation"] = builder.add_node("Relu", maps["first_layer"])
     maps["features"] = builder.add_node("Relu", builder.add_convolution(maps["first_activation"], 8, 2, 3, 3))
-    if form == "attention":
+    if factor := {"smaller_features": 0.5, "larger_features": 2}.get(form):
+        scales = builder.add_constant([1, 1, factor, factor])
+        maps[form] = builder.add_node("Resize", maps["features"], "", scales, mode="linear")
+    elif form == "attention":
         maps["attention"] = builder.add_convolution(maps["features"], 1, 8, 1, 1)
     outputs = [builder.add_classifier(maps["features"]), *([maps[form]] if form in maps else [])]
     assert (

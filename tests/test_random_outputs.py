@@ -186,13 +186,14 @@ def test_finding_that_calibration_lacks_gets_its_score(form, compile_model, eval
         np.testing.assert_allclose(values, outputs[output][0], rtol=0, atol=TOLERANCE)
 
 
-@pytest.mark.parametrize("factor", [1, 64])
+@pytest.mark.parametrize(("factor", "limit"), [(1, 1), (64, 1), (64, 6)])
 def test_clip_that_calibration_never_opens_hides_no_error(
-    factor, compile_model, evaluate_scans, healthy_scans, tmp_path
+    factor, limit, compile_model, evaluate_scans, healthy_scans, tmp_path
 ):
     builder = DetectorBuilder(0)
-    logits = builder.add_logits(builder.add_features("image"), 1, factor)
-    output = builder.add_node("Clip", logits, builder.add_constant(0), builder.add_constant(1))
+    logits = builder.add_logits(builder.add_features("image"), 1, factor * limit)
+    output = builder.add_node("Clip", logits, builder.add_constant(0), builder.add_constant(limit))
+    output = builder.add_node("Div", output, builder.add_constant(limit)) if limit > 1 else output
     path = builder.save_model(tmp_path / "model.onnx", output)
     compile_model(path, activation=None, calibration=healthy_scans[0].parent)
     results = evaluate_scans(path)

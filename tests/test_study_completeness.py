@@ -189,28 +189,45 @@ def test_instance_may_follow_its_move_and_come_from_another_title(run_pacs_study
     assert statuses == [OUT_OF_RESOURCES, SUCCESS] * 2
 
 
-def test_queued_transfers_of_a_counted_series_are_not_refused(run_pacs_study):
+@pytest.mark.parametrize("image_limit", [None, 2])
+def test_queued_transfers_of_a_series_show_its_truncation_and_are_not_refused(run_pacs_study, image_limit):
     """Without the PACS's counts, the study moves the whole series first. This PACS would stop at a refusal."""
     uids = {"StudyInstanceUID": "2.25.10001", "SeriesInstanceUID": "2.25.20002"}
-    pacs, port = ScriptedPacs([create_scan(index, StudyDate=DATE, **uids) for index in range(2)]), reserve_port()
+    scans = [create_scan(index, StudyDate=DATE, **uids) for index in range(3)]
+    scans[-1].SourceImageSequence = [reference := Dataset()]
+    reference.ReferencedSOPInstanceUID = scans[0].SOPInstanceUID
+    pacs, port, listed_scans = ScriptedPacs(scans, image_limit=image_limit), reserve_port(), scans[:image_limit]
     statuses = []
 
     def store_instances():
         entity = pynetdicom.AE("STORAGE_NODE")
-        entity.add_requested_context(pacs.scans[0].SOPClassUID, pacs.scans[0].file_meta.TransferSyntaxUID)
+        entity.add_requested_context(scans[0].SOPClassUID, scans[0].file_meta.TransferSyntaxUID)
         wait_until(lambda: len(pacs.moved_uids) == 2)
         association = request_association(entity, port, ae_title="TWINFER_STUDY")
-        first_scan, second_scan = sorted(pacs.scans, key=lambda scan: scan.SOPInstanceUID != pacs.moved_uids[1])
-        statuses.extend(association.send_c_store(scan).Status for scan in (second_scan, first_scan, first_scan))
-        wait_until(lambda: len(pacs.moved_uids) == 3)
-        association.send_c_store(second_scan)
+        statuses.extend(association.send_c_store(scan).Status for scan in [*scans[::-1], scans[0]])
+        for move_count, scan in enumerate(listed_scans[1:], 3):
+            wait_until(lambda move_count=move_count: len(pacs.moved_uids) == move_count)
+            association.send_c_store(scan)
         association.release()
 
     (thread := threading.Thread(target=store_instances)).start()
     result = run_pacs_study(pacs, "--study-dates", DATE, "--move-address", f"127.0.0.1:{port}")
     thread.join()
-    assert (result.returncode, [row["status"] for row in result.rows]) == (0, ["succeeded"] * 2), result.stderr
-    assert statuses == [SUCCESS] * 3
+    assert [row["status"] for row in result.rows] == ["succeeded"] * len(listed_scans), result.stderr
+    assert (result.returncode, "but lists only 2" in result.stderr) == ((1, True) if image_limit else (0, False))
+    assert statuses == [SUCCESS] * 4
+
+
+def test_failed_retrieval_of_a_series_confirms_no_listing(run_pacs_study):
+    class RefusingPacs(ScriptedPacs):
+        def handle_get(self, event):
+            is_series = event.identifier.QueryRetrieveLevel == "SERIES"
+            yield from (1, (0xA702, None)) if is_series else super().handle_get(event)
+
+    scans = [create_scan(StudyDate=DATE, StudyInstanceUID="2.25.1", SeriesInstanceUID="2.25.2") for _ in range(3)]
+    result = run_pacs_study(RefusingPacs(scans, image_limit=2), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (1, 2)
+    assert "status A702, so its listing may be truncated" in result.stderr
 
 
 def test_minimal_result_has_the_scores_without_the_maps(gateway):

@@ -9,6 +9,8 @@
 **Fix.** `check_weight_exposure()` counts the layers of weights in the public program, where consecutive linear nodes are one. Outside a local cluster, `publish` refuses a new model if one layer separates a heat map from the
 scan, or separates another output from a heat map with more channels than there are scores. The compiler prints that refusal. It needs no record, so it also applies to files of earlier releases.
 
+An independent tester of scores (a model) passed the first version with a Resize of the features, and recovered the weights to 0.01. So a convolution of each channel by itself is no layer, and a sum of one tensor's selections reveals it.
+
 **Rejected.** A refusal in the compiler: trials have two or three layers, and no hospital gets their maps. A flag that overrides it: it would become the first answer to the refusal.
 
 **Limit.** Versions that are already published stay. Deeper maps, like scores, still help to train a copy.

@@ -12,13 +12,13 @@ constexpr double kMinBoundaryFraction = 0.2;
 constexpr double kMaxLogitDifference = 2;
 constexpr int kBoundaryBisectionCount = 16;
 
-// A Sigmoid, a Softmax, a HardSigmoid, and any other function that is constant on both sides.
-bool is_saturating(const GraphNode& node) {
-  return node.function ? !node.function->is_rectifier() : node.upper_limit == 1;
-}
+// A Sigmoid, a Softmax, a Clip, and any other function that is constant on both sides.
+bool is_saturating(const GraphNode& node) { return node.function ? !node.function->is_rectifier() : node.is_clipped(); }
 
 double get_lower_limit(const GraphNode& node) { return node.function ? node.function->get_min_residual() : 0; }
-double get_upper_limit(const GraphNode& node) { return node.function ? node.function->get_max_residual() : 1; }
+double get_upper_limit(const GraphNode& node) {
+  return node.function ? node.function->get_max_residual() : node.upper_limit;
+}
 
 // The same on every platform, unlike std::uniform_real_distribution.
 double draw_number(std::mt19937& generator, double minimum, double maximum) {
@@ -28,7 +28,7 @@ double draw_number(std::mt19937& generator, double minimum, double maximum) {
 // An input at which the node's result is at `fraction` of its range.
 double find_boundary_input(const GraphNode& node, double fraction) {
   if (!node.function) {
-    return fraction;
+    return fraction * node.upper_limit;
   }
   const double level = fraction * std::max(-get_lower_limit(node), get_upper_limit(node));
   double begin = 0;
@@ -44,6 +44,28 @@ bool only_moves_or_scales(const GraphNode& node) {
   return node.is_linear() || node.is_pool() || node.kind == NodeKind::kResampling || node.kind == NodeKind::kRescale ||
          node.kind == NodeKind::kConcatenation || node.kind == NodeKind::kTruncation ||
          node.kind == NodeKind::kFlattening;
+}
+
+// Indexed by node: whether it saturates, and is no layer's activation such as ReLU6. A Clip to another limit than 1 is
+// none if only a scaling separates it from an output, as in relu6(x + 3) / 6.
+std::vector<bool> find_saturating_nodes(const Graph& graph) {
+  std::vector<bool> is_scaled_to_output(graph.nodes.size());
+  for (const GraphOutput& output : graph.outputs) {
+    is_scaled_to_output[output.node] = is_scaled_to_output[output.node] || !output.has_client_activation();
+  }
+  std::vector<bool> results(graph.nodes.size());
+  for (NodeIndex index = graph.nodes.size(); index-- > 1;) {
+    const GraphNode& node = graph.nodes[index];
+    results[index] = is_saturating(node) && (node.function || node.upper_limit == 1 || is_scaled_to_output[index]);
+    const bool keeps_channels =
+        node.kind != NodeKind::kConvolution || (node.group_count == node.shape.channel_count &&
+                                                node.group_count == graph.nodes[node.inputs[0]].shape.channel_count);
+    for (const NodeIndex input : node.inputs) {
+      is_scaled_to_output[input] =
+          is_scaled_to_output[input] || (is_scaled_to_output[index] && only_moves_or_scales(node) && keeps_channels);
+    }
+  }
+  return results;
 }
 
 // A decision's result is `compute_decision(decision, input_tensor, evaluate_node)`.
@@ -66,12 +88,13 @@ std::vector<Matrix> evaluate_with_decisions(const Graph& graph, std::span<const 
 }  // namespace
 
 std::vector<DecisionNode> find_decision_nodes(const Graph& graph) {
+  const std::vector<bool> saturating_nodes = find_saturating_nodes(graph);
   // A ReLU of such a node is a clip or a quantization of probabilities, and no layer's activation.
   std::vector<bool> follows_decision(graph.nodes.size());
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
     const GraphNode& node = graph.nodes[index];
     follows_decision[index] =
-        is_saturating(node) ||
+        saturating_nodes[index] ||
         (!node.function && std::ranges::all_of(node.inputs, [&](NodeIndex input) { return follows_decision[input]; }));
   }
   std::vector<bool> is_final(graph.nodes.size());
@@ -84,7 +107,7 @@ std::vector<DecisionNode> find_decision_nodes(const Graph& graph) {
     const GraphNode& node = graph.nodes[index];
     const bool is_product = node.kind == NodeKind::kProduct;
     const bool is_clip = !node.function && follows_decision[node.inputs[0]];
-    const bool is_decision = (is_saturating(node) && !is_clip) || node.is_softmax_part;
+    const bool is_decision = (saturating_nodes[index] && !is_clip) || node.is_softmax_part;
     if (is_decision && (is_final[index] || (is_factor[index] && node.get_position_count() > 1))) {
       decisions.push_back({index, is_final[index]});
     }

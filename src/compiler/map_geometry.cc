@@ -60,6 +60,8 @@ struct NodeGeometry {
   bool has_conflicting_coverage = false;
   // Whether all positions read the same pixels, as a channel's scale in squeeze-and-excitation does.
   bool is_global = false;
+  // The input of a ConvTranspose whose positions the node still has on every path.
+  std::optional<NodeIndex> upsampled_node;
 };
 
 NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right) {
@@ -78,7 +80,8 @@ NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right)
           .coverage = {merge_extremes(first_finest.coverage.begin, last_finest.coverage.begin),
                        merge_extremes(first_finest.coverage.end, last_finest.coverage.end)},
           .has_conflicting_coverage = first_finest.has_conflicting_coverage || last_finest.has_conflicting_coverage ||
-                                      left.coverage.measure_gap(right.coverage) > 2 * coarsest_step[1]};
+                                      left.coverage.measure_gap(right.coverage) > 2 * coarsest_step[1],
+          .upsampled_node = left.upsampled_node == right.upsampled_node ? left.upsampled_node : std::nullopt};
 }
 
 class GeometryTracker {
@@ -131,7 +134,16 @@ class GeometryTracker {
     result.step *= factor;
     result.coarsest_step = result.coarsest_step.max(result.step.abs());
     result.is_global = result.is_global || get_size(index) == 1 || node.kind == NodeKind::kFlattening;
-    if (const std::optional<NodeIndex> source = find_covered_node(index)) {
+    const std::optional<NodeIndex> upsampled_node = result.upsampled_node;
+    if (!map.samples.empty() || get_size(index) != get_size(node.inputs[0])) {
+      result.upsampled_node = find_upsampled_node(node);
+    }
+    // A crop of exactly a ConvTranspose's surplus equals the attribute `pads`.
+    if (upsampled_node && factor == 1 && get_size(index) < get_size(node.inputs[0]) &&
+        std::abs(get_size(index) * result.step[0] - get_size(*upsampled_node) * geometries_[*upsampled_node].step[0]) <
+            kMaxAlignmentError * result.step[0]) {
+      result.coverage = geometries_[*upsampled_node].coverage;
+    } else if (const std::optional<NodeIndex> source = find_covered_node(index)) {
       result.coverage = *source == node.inputs[0] ? result.coverage : geometries_[*source].coverage;
     } else {
       const Coverage midpoint = result.coverage.get_midpoint();
@@ -146,9 +158,6 @@ class GeometryTracker {
   std::optional<NodeIndex> find_covered_node(NodeIndex index) const {
     const GraphNode& node = graph_.nodes[index];
     const NodeIndex input = node.inputs[0];
-    if (const std::optional<NodeIndex> source = find_upsampled_node(index)) {
-      return source;
-    }
     if (node.kind == NodeKind::kResampling) {
       return get_map(node).is_resize ? std::optional(input) : std::nullopt;
     }
@@ -168,28 +177,12 @@ class GeometryTracker {
     return std::abs(size - get_size(input)) < stride ? std::optional(input) : std::nullopt;
   }
 
-  // The input of an earlier ConvTranspose, if `index` crops exactly its surplus, as the attribute `pads` would.
-  std::optional<NodeIndex> find_upsampled_node(NodeIndex index) const {
-    const GraphNode& crop = graph_.nodes[index];
-    NodeIndex source = crop.inputs[0];
-    if (get_size(index) >= get_size(source) || get_window(crop).stride * get_map(crop).step != 1) {
-      return std::nullopt;
-    }
-    const auto keeps_positions = [&](NodeIndex other) {
-      const GraphNode& node = graph_.nodes[other];
-      return node.inputs.size() == 1 && get_size(other) == get_size(node.inputs[0]) && get_map(node).samples.empty();
-    };
-    while (keeps_positions(source)) {
-      source = graph_.nodes[source].inputs[0];
-    }
-    const GraphNode& convolution = graph_.nodes[source];
-    if (convolution.kind != NodeKind::kConvolution || convolution.sample_offset) {
-      return std::nullopt;
-    }
-    const GraphNode& spread = graph_.nodes[convolution.inputs[0]];
+  // The input of a ConvTranspose, if `node` is its convolution.
+  std::optional<NodeIndex> find_upsampled_node(const GraphNode& node) const {
+    const GraphNode& spread = graph_.nodes[node.inputs[0]];
     const AxisMap& map = get_map(spread);
-    return map.reads_zero() && map.step > 0 && map.step < 1 &&
-                   std::abs(get_size(index) - get_size(spread.inputs[0]) / map.step) < kMaxAlignmentError
+    return node.kind == NodeKind::kConvolution && !node.sample_offset && map.reads_zero() && map.step > 0 &&
+                   map.step < 1
                ? std::optional(spread.inputs[0])
                : std::nullopt;
   }

@@ -61,8 +61,10 @@ std::string format_score_evidence(const ScoreEvidence& evidence, const imaging::
   add_line(RowKind::kRoundedMeans,
            fmt::format("the masks' means have fewer than {} decimals", kMinMaskMeanDecimalCount));
   add_line(RowKind::kNoWindowing,
-           "no DICOM file with an uncertain score shows the --windowing. Add files with a window, scored through the conversion "
-           "that made your training images, or declare that conversion's --windowing beside a DICOM row. If you have never had DICOM files, declare --windowing file");
+           "no DICOM file with an uncertain score shows the --windowing. Add files with a window, scored through the "
+           "conversion "
+           "that made your training images, or declare that conversion's --windowing beside a DICOM row. If you have "
+           "never had DICOM files, declare --windowing file");
   if (out_of_range_count > 0) {
     text += fmt::format(
         "{} further images of that file are out of range, and get no score; calibrate on such images too.\n",

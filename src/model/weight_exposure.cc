@@ -1,6 +1,7 @@
 #include "model/weight_exposure.h"
 
 #include <algorithm>
+#include <set>
 
 namespace twinfer::model {
 namespace {
@@ -18,11 +19,10 @@ struct WeightDepth {
   bool operator==(const WeightDepth&) const = default;
 };
 
-// A factor for each channel hides nothing of the layer before it.
+// A convolution of each channel by itself, such as a scaling or a resize, hides nothing of the layer before it.
 bool is_weight_layer(const Program& program, const Node& node) {
   const auto* convolution = std::get_if<Convolution>(&node.operation);
-  return convolution != nullptr && (convolution->window.rows.size * convolution->window.columns.size > 1 ||
-                                    convolution->group_count != program.nodes[node.inputs[0]].shape.channel_count ||
+  return convolution != nullptr && (convolution->group_count != program.nodes[node.inputs[0]].shape.channel_count ||
                                     convolution->group_count != node.shape.channel_count);
 }
 
@@ -51,12 +51,19 @@ std::vector<WeightDepth> compute_weight_depths(const Program& program, TensorInd
   return depths;
 }
 
-// The result of the last layer or merge before `tensor`, which the nodes in between do not hide.
-TensorIndex find_revealed_tensor(const Program& program, TensorIndex tensor) {
-  while (program.nodes[tensor].inputs.size() == 1 && !is_weight_layer(program, program.nodes[tensor])) {
-    tensor = program.nodes[tensor].inputs[0];
+// Indexed by node: the last layer of weights, or merge of different tensors, of which it is a function.
+std::vector<TensorIndex> find_revealed_tensors(const Program& program) {
+  std::vector<TensorIndex> tensors;
+  for (const Node& node : program.nodes) {
+    std::set<TensorIndex> sources;
+    for (const TensorIndex input : node.inputs) {
+      if (!std::holds_alternative<Constant>(program.nodes[input].operation)) {
+        sources.insert(tensors[input]);
+      }
+    }
+    tensors.push_back(sources.size() == 1 && !is_weight_layer(program, node) ? *sources.begin() : tensors.size());
   }
-  return tensor;
+  return tensors;
 }
 
 }  // namespace
@@ -64,6 +71,7 @@ TensorIndex find_revealed_tensor(const Program& program, TensorIndex tensor) {
 Status check_weight_exposure(const Manifest& manifest) {
   const Program& program = manifest.program;
   const std::vector<WeightDepth> scan_depths = compute_weight_depths(program, 0);
+  const std::vector<TensorIndex> revealed_tensors = find_revealed_tensors(program);
   for (size_t index = 0; index < program.outputs.size(); ++index) {
     const OutputDescription& map = manifest.outputs[index];
     const TensorIndex tensor = program.outputs[index].tensor;
@@ -79,7 +87,7 @@ Status check_weight_exposure(const Manifest& manifest) {
     if (map.map_labels.size() <= std::max<size_t>(manifest.labels.size(), 1)) {
       continue;
     }
-    const std::vector<WeightDepth> depths = compute_weight_depths(program, find_revealed_tensor(program, tensor));
+    const std::vector<WeightDepth> depths = compute_weight_depths(program, revealed_tensors[tensor]);
     for (size_t other_index = 0; other_index < program.outputs.size(); ++other_index) {
       if (depths[program.outputs[other_index].tensor].layer_count == 1) {
         return make_error(ErrorCode::kFailedPrecondition,

@@ -1,5 +1,6 @@
 #include "cli/study/pacs_retriever.h"
 
+#include <absl/strings/ascii.h>
 #include <dcmtk/dcmdata/dcuid.h>
 
 #include "imaging/dicom/dataset.h"
@@ -10,6 +11,32 @@ namespace {
 // An archive may first recall an old image from slower storage.
 constexpr std::chrono::seconds kPacsResponseTimeout(300);
 constexpr size_t kMaxStudyMatchCount = 100'000;
+// Between two instances of one queued transfer.
+constexpr Duration kMaxInstanceGap = std::chrono::seconds(2);
+
+// The values of the elements with `tag` and the VR UI, in any uncompressed encoding of a data set. It only searches for
+// the tag's bytes, so it also finds those within sequences.
+std::set<std::string> find_uid_values(std::string_view contents, const DcmTagKey& tag) {
+  constexpr size_t kHeaderBytes = 8;
+  const std::string little_endian = {char(tag.getGroup()), char(tag.getGroup() >> 8), char(tag.getElement()),
+                                     char(tag.getElement() >> 8)};
+  const std::string big_endian = {little_endian[1], little_endian[0], little_endian[3], little_endian[2]};
+  std::set<std::string> values;
+  for (const std::string& pattern : {little_endian, big_endian}) {
+    for (size_t index = 0;
+         (index = contents.find(pattern, index)) != std::string_view::npos && index + kHeaderBytes <= contents.size();
+         ++index) {
+      const std::string_view header = contents.substr(index, kHeaderBytes);
+      const auto length = static_cast<uint8_t>(header.substr(4, 2) == "UI" ? header[6] | header[7] : header[4]);
+      const std::string_view value = contents.substr(index + kHeaderBytes, length);
+      const std::string uid(value.substr(0, value.find_first_of(std::string_view(" \0", 2))));
+      if (!uid.empty() && std::ranges::all_of(uid, absl::ascii_isgraph)) {
+        values.insert(uid);
+      }
+    }
+  }
+  return values;
+}
 
 }  // namespace
 
@@ -89,17 +116,54 @@ Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
                     *status == STATUS_MOVE_Refused_MoveDestinationUnknown ? ": it does not know --ae-title" : "");
 }
 
-Result<size_t> PacsRetriever::count_series_instances(const std::string& study_uid, const std::string& series_uid) {
+Status PacsRetriever::SeriesCheck::get_verdict() const {
+  if (has_unlisted_instance) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the PACS sends {} images of a series, but lists only {}; raise its limit", instance_count,
+                      listed_uids.size());
+  }
+  return instance_count > 0 ? Status()
+                            : Error{ErrorCode::kFailedPrecondition,
+                                    "the PACS neither counts nor sends a series, so its listing may be truncated"};
+}
+
+Status PacsRetriever::check_series(const std::string& study_uid, const std::string& series_uid,
+                                   std::set<std::string> listed_uids) {
   std::unique_lock lock(mutex_);
-  instance_count_ = 0;
-  counted_series_uids_.push_front(series_uid);
+  const SeriesCheck& check = series_checks_[series_uid] = {std::move(listed_uids)};
   lock.unlock();
   const Result<Uint16> status =
       send_retrieval("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, series_uid}});
   lock.lock();
-  const size_t count = std::exchange(instance_count_, std::nullopt).value();
+  const bool has_succeeded = status.is_ok() && *status == STATUS_Success;
+  if (has_succeeded && options_.move_address && !check.has_all_instances()) {
+    return {};
+  }
+  Status verdict = check.get_verdict();
+  series_checks_.erase(series_uid);
   TWINFER_RETURN_IF_ERROR(status);
-  return count;
+  return has_succeeded
+             ? verdict
+             : make_error(ErrorCode::kFailedPrecondition,
+                          "the PACS counts no images, and has ended a series' retrieval with status {:04X}, so "
+                          "its listing may be truncated",
+                          *status);
+}
+
+std::map<std::string, Status> PacsRetriever::finish_series_checks() {
+  std::unique_lock lock(mutex_);
+  const auto has_all_instances = [](const auto& entry) { return entry.second.has_all_instances(); };
+  // An unlisted instance may be the last one, so the transfers must also pause.
+  while (!series_checks_.empty() &&
+         instance_arrival_.wait_for(
+             lock, std::ranges::all_of(series_checks_, has_all_instances) ? kMaxInstanceGap : options_.store_timeout) ==
+             std::cv_status::no_timeout) {
+  }
+  std::map<std::string, Status> verdicts;
+  for (const auto& [series_uid, check] : series_checks_) {
+    verdicts[series_uid] = check.get_verdict();
+  }
+  return verdicts;
 }
 
 Result<Uint16> PacsRetriever::send_retrieval(const char* level, const gateway::QueryKeys& keys) {
@@ -113,24 +177,35 @@ Result<Uint16> PacsRetriever::send_retrieval(const char* level, const gateway::Q
 
 // Two instances are an error, so further ones need no memory.
 bool PacsRetriever::add_instance(Result<std::string> file) {
+  const std::string_view contents = file.is_ok() ? *file : std::string_view();
   const std::scoped_lock lock(mutex_);
-  // Only a decoder process parses the file, and checks the UID again.
-  const auto has_uid = [&](const std::string& uid) { return file.is_ok() && file->find(uid) != std::string::npos; };
-  if (instance_count_ && has_uid(counted_series_uids_.front())) {
-    ++*instance_count_;
-    return true;
-  }
-  // A late instance of an earlier C-MOVE is not this one's. A PACS that queues its transfers may stop at a refusal.
-  if (!instances_ || instances_->size() >= 2 || (options_.move_address && file.is_ok() && !has_uid(requested_uid_))) {
-    return options_.move_address && std::ranges::any_of(counted_series_uids_, has_uid);
-  }
-  const bool is_repeated = options_.move_address && file.is_ok() && !instances_->empty() &&
-                           instances_->front().is_ok() && *instances_->front() == *file;
-  if (!is_repeated) {
+  const std::set<std::string> instance_uids = options_.move_address || !series_checks_.empty()
+                                                  ? find_uid_values(contents, DCM_SOPInstanceUID)
+                                                  : std::set<std::string>();
+  // A late instance of an earlier C-MOVE is not this one's. Only a decoder process parses it, and checks the UID again.
+  const bool is_requested =
+      instances_ && (!options_.move_address || !file.is_ok() ||
+                     (instance_uids.empty() ? contents.find(requested_uid_) != std::string_view::npos
+                                            : instance_uids.contains(requested_uid_)));
+  const bool is_repeated = is_requested && options_.move_address && file.is_ok() && !instances_->empty() &&
+                           instances_->front().is_ok() && *instances_->front() == contents;
+  if (is_requested && !is_repeated && instances_->size() < 2) {
     instances_->push_back(std::move(file));
     instance_arrival_.notify_one();
+    return true;
   }
-  return true;
+  // A PACS that queues its transfers may stop at a refusal.
+  for (const std::string& series_uid : find_uid_values(contents, DCM_SeriesInstanceUID)) {
+    if (const auto entry = series_checks_.find(series_uid); entry != series_checks_.end()) {
+      SeriesCheck& check = entry->second;
+      ++check.instance_count;
+      check.has_unlisted_instance |=
+          std::ranges::none_of(instance_uids, [&](const std::string& uid) { return check.listed_uids.contains(uid); });
+      instance_arrival_.notify_one();
+      return true;
+    }
+  }
+  return is_repeated;
 }
 
 gateway::StoreOutcome PacsRetriever::submit_instance(std::string_view file_contents, const gateway::Claimant&,

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 
 #include "cli/study/pacs_search.h"
 #include "gateway/dicom/listener.h"
@@ -33,11 +32,22 @@ class PacsRetriever final : gateway::InstanceReceiver {
   Result<gateway::QueryAnswer> send_query(const char* level, const gateway::QueryKeys& keys);
   // The image's file.
   Result<std::string> retrieve_image(const PacsImage& image);
-  // Retrieves a whole series, to which no limit for queries applies, and discards it. Counts the instances that arrive
-  // before the final response.
-  Result<size_t> count_series_instances(const std::string& study_uid, const std::string& series_uid);
+  // Retrieves a whole series, to which no limit for queries applies, and discards it. Fails if that fails, or has an
+  // instance beside `listed_uids`. A PACS that queues its transfers sends them later: see finish_series_checks().
+  Status check_series(const std::string& study_uid, const std::string& series_uid, std::set<std::string> listed_uids);
+  // Awaits the queued transfers of check_series(). By Series Instance UID.
+  std::map<std::string, Status> finish_series_checks();
 
  private:
+  struct SeriesCheck {
+    std::set<std::string> listed_uids;
+    size_t instance_count = 0;  // Without those that retrieve_image() has taken.
+    bool has_unlisted_instance = false;
+
+    bool has_all_instances() const { return instance_count >= listed_uids.size(); }
+    Status get_verdict() const;
+  };
+
   gateway::StoreOutcome submit_instance(std::string_view file_contents, const gateway::Claimant&,
                                         const gateway::Caller&, const gateway::Receipt&, std::string_view) override;
   gateway::StoreOutcome refuse_unidentified_instance(const Error& error, const gateway::Caller&) override;
@@ -57,8 +67,7 @@ class PacsRetriever final : gateway::InstanceReceiver {
   std::condition_variable instance_arrival_;
   std::string requested_uid_;                                  // Of the last retrieval.
   std::optional<std::vector<Result<std::string>>> instances_;  // During a retrieval.
-  std::optional<size_t> instance_count_;                       // During count_series_instances().
-  std::deque<std::string> counted_series_uids_;                // The last one is first.
+  std::map<std::string, SeriesCheck> series_checks_;           // The unfinished ones, by Series Instance UID.
 
   gateway::AccessLog access_log_{{}};
   prometheus::Registry metrics_;

@@ -300,7 +300,9 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
           check_listing(send_query, instances, "images of a series", declared_count, get_date, limit);
     }
     if (parse_declared_count(declared_count) == 0 && instances.size() >= std::max<size_t>(limit.max_image_count, 2)) {
-      listing.unconfirmed_image_counts[series_uid] = instances.size();
+      for (const std::unique_ptr<DcmDataset>& instance : instances) {
+        listing.unconfirmed_series[series_uid].insert(get_string(*instance, DCM_SOPInstanceUID));
+      }
     }
     limit.max_image_count = std::max(limit.max_image_count, instances.size());
     for (const std::unique_ptr<DcmDataset>& instance : instances) {

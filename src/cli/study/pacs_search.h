@@ -34,8 +34,8 @@ struct StudyListing {
   std::vector<PacsImage> images;
   std::map<std::string, std::string> skipped_series;  // Their modalities, by Series Instance UID.
   Status completeness;                                // An error if the PACS has truncated a listing.
-  // By Series Instance UID: the sizes of the listings that neither a count nor a larger listing of images confirms.
-  std::map<std::string, size_t> unconfirmed_image_counts;
+  // By Series Instance UID: the instances of each listing that neither a count nor a larger listing confirms.
+  std::map<std::string, std::set<std::string>> unconfirmed_series;
 };
 
 // Of the series whose Modality is in `modalities`, or is not returned. A listing is checked against the PACS's own

@@ -133,6 +133,11 @@ class PacsStudyRun {
       std::vector<std::jthread> threads(options_.concurrency);
       std::ranges::generate(threads, [this] { return std::jthread([this] { run_worker(); }); });
     }
+    if (scorer_.is_running()) {
+      for (const auto& [series_uid, verdict] : retriever_.finish_series_checks()) {
+        check_search("series " + series_uid, verdict);
+      }
+    }
     const size_t absent_count = count_absent_images();
     const Status removal_status = scorer_.get_file().remove_superseded_rows(kImageNamePrefix);
     const Status summary_status = scorer_.print_summary(listed_names_.size());
@@ -226,20 +231,13 @@ class PacsStudyRun {
       }
     }
     TWINFER_RETURN_IF_ERROR(listing.completeness);
-    for (const auto& [series_uid, listed_count] : listing.unconfirmed_image_counts) {
-      TWINFER_RETURN_IF_ERROR(confirm_image_count(study_uid, series_uid, listed_count));
+    for (const auto& series : listing.unconfirmed_series) {
+      TWINFER_RETURN_IF_ERROR(run_retrieval<bool>(series.second.size(), [&]() -> Result<bool> {
+        TWINFER_RETURN_IF_ERROR(retriever_.check_series(study_uid, series.first, series.second));
+        return true;
+      }));
     }
     return {};
-  }
-
-  Status confirm_image_count(const std::string& study_uid, const std::string& series_uid, size_t listed_count) {
-    const auto count_instances = [&] { return retriever_.count_series_instances(study_uid, series_uid); };
-    TWINFER_ASSIGN_OR_RETURN(const size_t count, run_retrieval<size_t>(listed_count, count_instances));
-    return count <= listed_count
-               ? Status()
-               : make_error(ErrorCode::kFailedPrecondition,
-                            "the PACS sends {} images of a series, but lists only {}; raise its limit", count,
-                            listed_count);
   }
 
   // Of the rows that this run selects, but has not listed.
