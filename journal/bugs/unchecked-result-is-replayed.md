@@ -8,12 +8,14 @@
 
 **Fix.** An equal DICOM resend of such a result gets a new request, which supersedes it. A study submits the scan again under a second key.
 
-**Open.** Without a resend, the stored scores are still delivered and returned, with the notice. They cannot be checked, since the spool deletes an input when its
+Before it sends such a report, the gateway now also retrieves the image by C-GET and submits it like a resend, so the new request withdraws the unchecked report.
+
+**Open.** Without a resend or a retrieval, the stored scores are still delivered and returned, with the notice. They cannot be checked, since the spool deletes an input when its
 request ends. An upload's idempotency key keeps its first result, as promised.
 
 **Rejected, and not built.** Holding every such report until a resend. It would delay STAT findings indefinitely at an upgrade, while
 [the measurements](../out-of-range-result.md) found 5 misses in 2,952 results for models of 0.1.0, and none in 2,385 for later ones.
 
-**Cost.** One more evaluation and report for each such resend.
+**Cost.** One more evaluation and report for each such resend or queued report.
 
-**Tests.** `test_stored_result_without_a_range_check_is_evaluated_again`, and `test_report_of_0_2_0_has_a_range_check`, whose second case is an expected failure.
+**Tests.** `test_stored_result_without_a_range_check_is_evaluated_again`, `test_unchecked_report_is_replaced_by_that_of_the_retrieved_image`, and `test_report_of_0_2_0_has_a_range_check`, whose second case is an expected failure.
