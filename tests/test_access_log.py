@@ -1,6 +1,5 @@
 """Named clients and the access log."""
 
-import contextlib
 import json
 
 import pytest
@@ -9,7 +8,8 @@ from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.json_lines import parse_json_lines
 from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
-from spool_operations import inject_fault, restart_with_library, store_scan
+from spool_operations import inject_fault, refuse_all_reports, restart_with_library, store_scan
+from test_gateway_resends import change_scan
 
 TOKENS = {name: f"secret-of-the-client-{name}" for name in ["ris", "privacy.officer", "token-3"]}
 
@@ -160,17 +160,21 @@ class UnloggedScanError(Exception):
 
 @pytest.mark.xfail(strict=True, raises=UnloggedScanError, reason="a scan's entry follows its commit")
 def test_scan_whose_commit_outlasts_a_crash_has_an_entry(run_twinfer, start_cluster, tmp_path):
-    def crash_at_next_commit():
-        """That may be a periodic commit. Returns the stored requests."""
+    """A correction's commit is followed by the only sync on the tombstones' volume that the shim counts."""
+    (directory := tmp_path / "volume/data").mkdir(parents=True)
+    settings = [f"tombstone_file={directory}/tombstones"]
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings) as gateway:
+        refuse_all_reports(gateway)
         restart_with_library(gateway, "spool_fault_shim")
-        wait_until(lambda: gateway.send_request("/v2/models/chest/ready").status == 200, 60)
-        with inject_fault(gateway, "fatal_sync_number", 1), contextlib.suppress(OSError):
-            store_scan(gateway, create_scan())
+        gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+        (tmp_path / "volume/fatal_sync_number").write_text("1")
+        with pytest.raises(ConnectionError):
+            store_scan(gateway, change_scan(scan, PatientID="RIGHT"))
         wait_until(lambda: not gateway.cluster.is_running("gateway0"), 60)
         gateway.cluster.restart_node("gateway0")
-        return gateway.send_request("/v1/status").json["recent_requests"]
-
-    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
-        assert len(wait_until(crash_at_next_commit, 300)) == 1
-        if not any(entry["request_ids"] for entry in gateway.read_access_entries() if entry["action"] == "submit"):
-            raise UnloggedScanError
+        correction, original = gateway.send_request("/v1/status").json["recent_requests"]
+        entries = [entry for entry in gateway.read_access_entries() if entry["action"] == "submit"]
+    logged_ids = {request_id for entry in entries for request_id in entry["request_ids"]}
+    assert original["request_id"] in logged_ids
+    if correction["request_id"] not in logged_ids:
+        raise UnloggedScanError
