@@ -15,8 +15,13 @@ def check_commands(history: History) -> None:
                 )
                 if operation["operation"] == "erase" and later_views:
                     history.add_violation("S26", "an erased request is returned", detail, *interval)
+                # A success that preceded the cancellation is evaluated again if it was pending in a restored backup.
+                is_repeated = request["is_restored"] and any(
+                    view["status"] == "succeeded" and item["time_s"] <= operation["time_s"]
+                    for item, view in request["views"]
+                )
                 if operation["operation"] == "cancel" and (
-                    any(view["status"] == "pending" for _, view in later_views)
+                    (any(view["status"] == "pending" for _, view in later_views) and not is_repeated)
                     or (
                         request.get("end_s", 0) > operation["time_s"] + CLOCK_TOLERANCE_S and not request["is_restored"]
                     )
