@@ -1,1 +1,45 @@
 # Runs of the record checker
+
+Each run is `bench/faults/run_record.py --seed SEED --duration-s 150` with the further options below. A model ran four or five at once, at a load average
+of 85 to 260 on 32 cores. Verdicts are those of the [final rules](record-checker.md#changes-from-the-testers-version). **The aim of eight new seeds without a violation was missed.**
+No result differed from the reference, no confirmed request was lost, and no bundle was used twice.
+
+| Violation | What happened | State |
+|---|---|---|
+| Merge | A report under a former patient got neither a note nor an alert | Fixed in 719cacdf |
+| Late image | A message omitted the STAT or ASAP of an image that reached the PACS late | Fixed in 719cacdf |
+| Unbound failure | A request that failed before its binding showed the replaced version | Fixed in f04ac021, except in its failure report |
+| Ledger restore | Restored ledger records ended a healthy session 4.6 s after its start, and failed accepted attempts | Fixed in 0f41cff1 |
+| Copy after cancel | A delivered report was sent again after its cancellation and a restore | Fixed in 3caaf54f |
+| Unsent W | After a restore, a result that had never left was retracted | Fixed in 719cacdf for ended reports. It remains for held ones |
+| Lost acknowledgement | A disk or database fault lost the acknowledgement of a STAT or ASAP message, and later messages omitted that priority | [Known issue](../docs/known_issues.md), narrowed after these runs |
+| Attempts | A pair lost both disks, and `usage` lacked its last second of attempts | A stated limit |
+| Late W | A retraction followed the correction's message, which was in flight when the image became ineligible, and was retracted next | Known issue |
+| No alert | A viewer's copy got its note, but no `copy_orphaned`, after two unsent corrections and an exclusion | Known issue |
+| Slow answer | An erasure took over 21 s, or a search over 11 s | Seen under overload, and not examined further |
+
+Each kind was traced in one or two records. The others were assigned by their rule and their faults.
+
+| Seed | Commit | Spool, dealers, C-GET | Further options | Verdict |
+|---|---|---|---|---|
+| 300 | f4cc2cbe | SQLite, no, no | | Merge, attempts |
+| 301 | f4cc2cbe | PostgreSQL, no, no | `--restores` | Copy after cancel (4), late image, unsent W (10). The backlog outlasted the driver's wait |
+| 302 | f4cc2cbe | SQLite, yes, no | `--restores` | Unbound failure, ledger restore (3), late image |
+| 304 | f4cc2cbe | SQLite, no, yes | 60 s, `--vendor-gap-s 2`, faults `gateway_servers\|kill_operator` of 10 or 14 s | Unbound failure (8) |
+| 307 | f4cc2cbe | PostgreSQL, yes, yes | | Slow answer (3) |
+| 310 | ab7ea5f0 | SQLite, yes, no | `--restores` | Unsent W (8) |
+| 311 | ab7ea5f0 | PostgreSQL, yes, no | `--rate 1.5` | Held |
+| 312 | ab7ea5f0 | SQLite, no, yes | | Lost acknowledgement (5) |
+| 317 | ab7ea5f0 | PostgreSQL, no, no | `--restores --rate 1.5` | Copy after cancel (2), unsent W (4) |
+| 320 | 0f41cff1 | SQLite, no, yes | `--restores` | Unbound failure, unsent W (6) |
+| 323 | 0f41cff1 | PostgreSQL, yes, yes | `--restores --rate 1.5` | Unsent W (7), attempts |
+| 325 | 0f41cff1 | PostgreSQL, no, no | `--rate 1.5` | Lost acknowledgement (3). A cancellation deleted the STAT's repetition, so the order kept no `S` |
+| 326 | 0f41cff1 | SQLite, yes, no | | Held |
+| 331 | 675ed3a4 | PostgreSQL, yes, yes | `--restores --rate 1.5` | Lost acknowledgement (5), unsent W (23) |
+| 332 | 675ed3a4 | SQLite, no, no | | Held |
+| 333 | 675ed3a4 | PostgreSQL, no, no | `--rate 1.5` | Slow answer (2) |
+| 334 | 675ed3a4 | SQLite, yes, no | `--restores` | Held |
+| 336 | 675ed3a4 | SQLite, no, yes | `--restores` | Unsent W (15), no alert, slow answer |
+| 337 | 675ed3a4 | PostgreSQL, no, yes | `--restores --rate 1.5` | Unsent W (13) |
+| 338 | 675ed3a4 | SQLite, yes, yes | | Late W |
+| 343 | 675ed3a4 | PostgreSQL, yes, no | `--rate 1.5` | Held |

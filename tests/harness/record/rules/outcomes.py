@@ -6,15 +6,17 @@ from harness.record.checker.history import History, Request
 from harness.record.checker.limits import CLOCK_TOLERANCE_S, EXCHANGE_DELAY_S, INFINITY, STALL_LIMIT_S
 from harness.record.checker.model_changes import get_retirement, may_be_excluded
 from harness.record.deployment.clients import RETRY_STATUSES
+from harness.record.options import SYNCHRONOUS_TIMEOUT_S
 
 
 def has_failure_cause(history: History, request: Request) -> bool:
     error, end_s = request["error"], request["end_s"] + CLOCK_TOLERANCE_S
     if "had failed before a restore" in error:
         causes = ["cancelled by", "retired", "excluded"]
+        is_tensor = any(item.get("scan", {}).get("interface") == "tensor" for item in request["sources"])
+        timeout_s = min(history.options["live_timeout_s"], SYNCHRONOUS_TIMEOUT_S if is_tensor else INFINITY)
         may_have_timed_out = any(
-            request["accepted_s"] + history.options["live_timeout_s"] < event["time_s"]
-            for event in history.events["restore"]
+            request["accepted_s"] + timeout_s < event["time_s"] for event in history.events["restore"]
         )
         return request["is_restored"] and (
             may_have_timed_out or any(has_failure_cause(history, Request(request, error=cause)) for cause in causes)
@@ -27,7 +29,7 @@ def has_failure_cause(history: History, request: Request) -> bool:
         )
     if match := re.match(r"no result within ([\d.]+) s", error):
         return request["end_s"] - request["accepted_s"] >= float(match[1]) - CLOCK_TOLERANCE_S and float(match[1]) in (
-            20,
+            SYNCHRONOUS_TIMEOUT_S,
             history.options["live_timeout_s"],
         )
     return (
