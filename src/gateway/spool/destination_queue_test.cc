@@ -175,6 +175,19 @@ TEST_F(DestinationQueueTest, MessageRepeatsOnlyAnAcknowledgedPriorityOfItsOrder)
   EXPECT_EQ(send_image(kRoutine, "B"), kRoutine);
 }
 
+TEST_F(DestinationQueueTest, MessageFollowsTheRepetitionOfAnInterruptedOneWithAHigherPriority) {
+  using enum WorklistPriority;
+  add_image();
+  EXPECT_EQ(start_message(claim_message().value(), kStat), kStat);  // The commit of its acknowledgement fails.
+  advance_clock(kStudyLease);
+  const LeasedReport repetition = claim_message().value();
+  add_image();
+  EXPECT_FALSE(start_message(claim_message().value()));
+  EXPECT_EQ(deliver_message(repetition, kStat), kStat);
+  advance_clock(ReportQueue::kMinRetryDelay);
+  EXPECT_EQ(deliver_message(claim_message().value()), kStat);
+}
+
 class Hl7CorrectionTest : public DestinationQueueTest {
  protected:
   // All images have one patient and study.

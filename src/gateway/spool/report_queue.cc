@@ -300,14 +300,21 @@ Result<std::optional<WorklistPriority>> ReportQueue::start_message(const LeasedR
       columns.lease_token = columns.due_us = 0;
       return;
     }
+    const StudyPriorities study = load_study_priorities(transaction, row.get_image(), start.subject);
+    const WorklistPriority own_priority = std::max(WorklistPriority(delivery.sent_priority()), start.priority);
+    if (study.interrupted > std::max(own_priority, study.acknowledged)) {  // That message is repeated first.
+      release_study_lease(transaction, report.study_uid, report.lease->token);
+      columns.lease_token = 0;
+      columns.due_us = transaction.get_clock_us() + to_microseconds(kMinRetryDelay);
+      return;
+    }
     record_start(report, start.reference, row, delivery);
     delivery.clear_retraction_mask();  // The PACS has confirmed the image since.
     delivery.clear_former_order_mask();
     record_sent_subject(start.subject, delivery);
     store_site_findings(start.findings, row.stored.value());
-    delivery.set_sent_priority(std::max(delivery.sent_priority(), uint32_t(start.priority)));
-    priority = std::max(WorklistPriority(delivery.sent_priority()),
-                        load_acknowledged_priority(transaction, row.get_image(), start.subject));
+    delivery.set_sent_priority(uint32_t(own_priority));
+    priority = std::max(own_priority, study.acknowledged);
   };
   TWINFER_RETURN_IF_ERROR(change_leased_report(report, start_transmission, StudyAccess::kLock));
   return priority;

@@ -264,9 +264,9 @@ Result<std::optional<LeasedRetraction>> start_retraction(SpoolDatabase& database
         if (!acquire_study_lease(transaction, study_uid, token, lease_duration)) {
           return std::optional<LeasedRetraction>();
         }
-        return std::optional(LeasedRetraction{token, std::move(record), load_site_findings(row->stored.value()),
-                                              delivery->has_sent_subject(), index, subject,
-                                              load_acknowledged_priority(transaction, retraction.image, subject)});
+        return std::optional(LeasedRetraction{
+            token, std::move(record), load_site_findings(row->stored.value()), delivery->has_sent_subject(), index,
+            subject, load_study_priorities(transaction, retraction.image, subject).acknowledged});
       });
 }
 

@@ -73,22 +73,30 @@ bool has_other_order_number(const wire::Hl7Subject& first, const wire::Hl7Subjec
   return false;
 }
 
-WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
-                                            const wire::Hl7Subject& subject) {
-  WorklistPriority priority = WorklistPriority::kRoutine;
+StudyPriorities load_study_priorities(Transaction& transaction, const wire::ImageIdentifiers& image,
+                                      const wire::Hl7Subject& subject) {
+  StudyPriorities priorities;
   for (const RequestRow& row : RowRange(
            transaction, list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid()))) {
     const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
-    if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED &&
-        row.stored->superseding_id().empty() && !row.stored->is_image_outdated() &&
-        (!row.stored->recheck().is_orphaned() || row.stored->skips_query()) && !row.stored->recheck().is_retracted() &&
-        !has_other_patient(image, row.get_image()) &&
-        get_sent_subject(*delivery, row.get_image()).accession_number() == subject.accession_number() &&
-        !has_other_order_number(delivery->sent_subject(), subject)) {
-      priority = std::max(priority, WorklistPriority(delivery->sent_priority()));
+    if (delivery == nullptr || !row.stored->superseding_id().empty() || row.stored->is_image_outdated() ||
+        (row.stored->recheck().is_orphaned() && !row.stored->skips_query()) || row.stored->recheck().is_retracted() ||
+        has_other_patient(image, row.get_image()) ||
+        get_sent_subject(*delivery, row.get_image()).accession_number() != subject.accession_number() ||
+        has_other_order_number(delivery->sent_subject(), subject)) {
+      continue;
+    }
+    const auto priority = WorklistPriority(delivery->sent_priority());
+    const auto report = row.reports.find(std::string(kHl7Destination));
+    if (delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+      priorities.acknowledged = std::max(priorities.acknowledged, priority);
+    } else if (report != row.reports.end() && report->second.lane &&
+               (*report->second.lane % 2 == 0 || report->second.lease_token == delivery->start_token())) {
+      priorities.interrupted =
+          std::max(priorities.interrupted, priority);  // A refusal or a deferral makes the lane odd.
     }
   }
-  return priority;
+  return priorities;
 }
 
 }  // namespace twinfer::gateway

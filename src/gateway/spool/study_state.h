@@ -28,10 +28,14 @@ void delete_ended_study_leases(Transaction& transaction);
 // Whether a number or an issuer of the order differs. An absent one is no evidence.
 bool has_other_order_number(const wire::Hl7Subject& first, const wire::Hl7Subject& second);
 
-// The highest priority that the receiver has acknowledged for the study and patient of `image` under the order
-// of `subject`, among the requests that are neither corrected nor orphaned. An administrator's release without
-// the query overrides the PACS.
-WorklistPriority load_acknowledged_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
-                                            const wire::Hl7Subject& subject);
+struct StudyPriorities {
+  WorklistPriority acknowledged = WorklistPriority::kRoutine;
+  // Of the messages whose transmission has no stored outcome, so that the receiver may have acknowledged them.
+  WorklistPriority interrupted = WorklistPriority::kRoutine;
+};
+// The highest ones for the study and patient of `image` under the order of `subject`, among the requests that are
+// neither corrected nor orphaned. An administrator's release without the query overrides the PACS.
+StudyPriorities load_study_priorities(Transaction& transaction, const wire::ImageIdentifiers& image,
+                                      const wire::Hl7Subject& subject);
 
 }  // namespace twinfer::gateway
