@@ -164,6 +164,7 @@ def test_slow_releases_delay_no_report(gateway, max_association_count):
         time.sleep(0.6)  # Above the time after which an idle association is released.
 
 
+@pytest.mark.needs_free_cores
 def test_many_unanswered_reports_delay_no_other(gateway):
     block_reports(gateway.pacs, "UNANSWERED")
     queue_reports(gateway, [create_scan(seed, PatientID="UNANSWERED") for seed in range(14)])

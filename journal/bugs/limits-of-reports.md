@@ -5,9 +5,11 @@ A review of the documented limits (a model) listed these. In each, two histories
 | Case | The correct history with the same evidence | What the only other action would cost |
 |---|---|---|
 | No C-GET, and a correction that changes no C-FIND answer | An uncorrected image | Every report would need a person. C-MOVE is the same access under another name, and needs the PACS's configuration too |
-| Only the PACS has other pixels, under the same UID and attributes | An uncorrected image | They can change at any time, so each attempt and each recheck would need a C-GET. An ordinary report must need only C-FIND. [One retrieval per report](../image-evidence.md#cost) already lowered the rates |
 | A copy that never arrives, without the original's Study Date and Time, or without an exposure time | No copy exists | The hierarchical model has no other key that a correction keeps. The [search by date](copy-without-optional-keys.md) was tried, and delayed or withheld right reports |
 | Only the PACS corrects an image, after the expiry | No correction | A query needs the UIDs that the retention must delete. |
 | A serial receiver that discards its answers, and has sent no `AA` after a `CA` | A receiver that sends only `CA` | Waiting 10 s [made other gateways' STAT messages time out](serial-hl7-receiver-is-blocked.md) |
 | A receiver that resets an empty priority | One that keeps it | The gateway knows neither the order's priority nor the results of another spool, so any value that it states [can lower a STAT](../study-priority.md). Omitting the message would withhold a result |
 | A message of 0.3.0 | Any order numbers | That release erased them at the delivery, and the PACS's image is the corrected one by then |
+
+Pixels that only the PACS replaces, under the same UID and attributes, are no such limit, and stay open. A C-GET in each attempt and recheck would show them. That was not built:
+[one retrieval per report](../image-evidence.md#cost) lowers the rates, and `test_only_a_correction_is_retrieved_and_a_contradiction_outlasts_a_refusal` requires that an ordinary report has none.

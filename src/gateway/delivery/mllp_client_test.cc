@@ -29,9 +29,10 @@ class MllpClientTest : public ::testing::Test {
                 asio::buffer(fmt::format("\vMSH|^~\\&|RIS||TWINFER||20270110||ACK|1|P|2.5.1\rMSA|{}|{}\r\x1c\r", code,
                                          control_id)));
   }
-  void refuse_unless_input_ends(const std::string& control_id) {
+  // `timeout_ms` is above the duration of the probe.
+  void refuse_unless_input_ends(const std::string& control_id, int timeout_ms) {
     pollfd descriptor = {receiver_.native_handle(), POLLRDHUP, 0};
-    if (poll(&descriptor, 1, /*timeout=*/2000) == 0) {  // Above the duration of the probe.
+    if (poll(&descriptor, 1, timeout_ms) == 0) {
       write_acknowledgement("AE", control_id);
     }
     receiver_.close();
@@ -87,7 +88,7 @@ TEST_F(MllpClientTest, AwaitsTheRefusalOfASerialReceiverThatAnswersEachCommit) {
     ASSERT_TRUE(client_.send_message(control_id, control_id, TimePoint::max(), std::chrono::seconds(60)).is_ok());
     receiver_thread.join();
   }
-  receiver_thread = std::jthread([&] { refuse_unless_input_ends(control_ids[1]); });
+  receiver_thread = std::jthread([&] { refuse_unless_input_ends(control_ids[1], /*timeout_ms=*/2000); });
   client_.finish_connection();
   EXPECT_EQ(client_.take_late_refusals().size(), 1U);
 }
@@ -97,7 +98,7 @@ TEST_F(MllpClientTest, DISABLED_HearsTheFirstRefusalOfASerialReceiverThatDiscard
   const std::jthread receiver_thread([&] {
     receiver_.wait(asio::socket_base::wait_read);
     write_acknowledgement("CA", control_id);
-    refuse_unless_input_ends(control_id);
+    refuse_unless_input_ends(control_id, /*timeout_ms=*/9000);
   });
   EXPECT_TRUE(client_.send_message("message", control_id, TimePoint::max(), std::chrono::seconds(60)).is_ok());
   client_.finish_connection();
