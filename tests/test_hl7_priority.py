@@ -314,6 +314,14 @@ def test_result_is_retracted_after_an_ineligible_correction_into_another_order(s
     check_retraction(site, original)
 
 
+def test_result_is_retracted_after_an_ineligible_correction_into_another_placer_order(site):
+    original = site.read_message(positive := site.send_first_image(PlacerOrderNumberImagingServiceRequest="PL1"))
+    site.index.move_study(site.study_uid, StudyInstanceUID=(study_uid := uid.generate_uid()))
+    changes = {"StudyInstanceUID": study_uid, "PlacerOrderNumberImagingServiceRequest": "PL2"}
+    assert send_scan(site.gateway, change_scan(positive, BodyPartExamined="KNEE", **changes)) == SKIPPED
+    check_retraction(site, original)
+
+
 def test_order_that_only_the_pacs_changes_raises_an_alert(site):
     positive = site.send_first_image(AccessionNumber="A1")
     site.index.move_study(site.study_uid, AccessionNumber="A2")

@@ -256,7 +256,9 @@ def test_note_with_a_long_list_retracts_only_the_listed_image(site):
     archive_note(site, scan, "113037", *(uid.generate_uid() for _ in range(24)), scan.SOPInstanceUID)
     wait_for_retraction(site, scan, report)
     wait_for_rechecks(site)
-    assert get_recheck(site, unlisted) == {}
+    # A query that has failed once leaves a state, whereas a retraction stays in it for good.
+    assert not any(get_recheck(site, unlisted).get(key) for key in ("is_orphaned", "alert", "rejected_instance_uids"))
+    assert not site.receiver.find_retractions(unlisted)
 
 
 CORRECTIONS = {

@@ -144,6 +144,18 @@ def test_failed_retrieval_of_a_note_defers_the_report(gateway):
     assert gateway.pacs.stored_reports == []
 
 
+def test_pacs_that_refuses_queries_without_a_study_gets_its_report(gateway, monkeypatch):
+    def handle_find(event):
+        return handle_study_find(event) if event.identifier.get("StudyInstanceUID") else iter([(0xC000, None)])
+
+    handle_study_find = gateway.pacs.index.handle_find
+    monkeypatch.setattr(gateway.pacs.index, "handle_find", handle_find)
+    gateway.pacs.allow_retrieval()
+    times = {"StudyDate": "20240301", "StudyTime": "101500", "AcquisitionDateTime": "20240301101533"}
+    gateway.store_scans([scan := create_scan(**times)])
+    gateway.pacs.wait_for_report(scan, 120)
+
+
 def test_failed_search_for_notes_defers_the_report(gateway):
     gateway.pacs.allow_retrieval()
     gateway.pacs.index.select_query_status = lambda query: 0xC000 if query.QueryRetrieveLevel == "SERIES" else SUCCESS

@@ -14,3 +14,6 @@
 
 The same tester saw that the status `C000` for the search of notes or copies counted as an empty answer. Every SCP must support those queries, so it now defers the report too
 (`test_failed_search_for_notes_defers_the_report`).
+
+That first included the search for a copy's study. A tester of the change (a model) showed that a PACS which forbids queries without a patient or study then got no report at all
+(`refused_open_query_withholds_reports`). That query's `C000` counts as a refusal again, so a transient one hides a copy until the next recheck.

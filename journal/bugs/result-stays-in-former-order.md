@@ -24,3 +24,6 @@ accepted correction, since C-FIND does not return it.
 (`unsent_correction_keeps_former_order`), so every recheck of a superseded request now compares the orders. An acknowledgement hid a later cause
 (`acknowledged_order_hides_wrong_patient`), so it now covers only a digest of the causes that it has met. A move to another study of one placer order sent a retraction after the
 right result (`retraction_follows_result_in_placer_order`), so an equal placer number now means one order. `tests/test_hl7_priority.py` has a test for each.
+
+That last change made a recheck assume the sent placer number, so an ineligible correction into another placer order retracted nothing (`ineligible_correction_keeps_placer_order`, by a further
+tester, a model). The correction's own order now decides.

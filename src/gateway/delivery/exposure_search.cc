@@ -23,8 +23,7 @@ Result<QueryMatches> find_simultaneous_studies(PacsClient& client, const wire::I
                           {DCM_StudyTime, image.study_time()},
                           {DCM_StudyInstanceUID, ""},
                           {DCM_ModalitiesInStudy, ""}};
-  TWINFER_ASSIGN_OR_RETURN(QueryMatches studies,
-                           query_optional_evidence(client, "STUDY", keys, timeout, /*is_baseline=*/true));
+  TWINFER_ASSIGN_OR_RETURN(QueryMatches studies, query_optional_evidence(client, "STUDY", keys, timeout));
   std::erase_if(studies, [&](const std::unique_ptr<DcmDataset>& study) {
     const std::string uid = imaging::get_string(*study, DCM_StudyInstanceUID);
     return uid.empty() || uid == image.study_instance_uid();

@@ -63,18 +63,25 @@ std::string derive_format1_reference(Transaction& transaction, const RequestRow&
                                          : "";
 }
 
-// A recheck looks there for the image's present order.
-void record_correction_study(const wire::ImageIdentifiers& correction, RequestRow& row) {
-  if (find_delivery(row.stored.value(), kHl7Destination) != nullptr &&
-      correction.study_instance_uid() != row.get_image().study_instance_uid()) {
-    row.stored->set_correction_study_uid(correction.study_instance_uid());
+// A recheck looks there for the image's present order. C-FIND returns no placer order number, so without an accession
+// number on both sides, it would take any other study for another order.
+void record_correction_study(const wire::ImageIdentifiers& correction, const std::string& order_digest,
+                             RequestRow& row) {
+  wire::SpooledRequest& stored = row.stored.value();
+  const wire::Delivery* message = find_delivery(stored, kHl7Destination);
+  if (message == nullptr || correction.study_instance_uid() == row.get_image().study_instance_uid()) {
+    return;
   }
+  const wire::Hl7Subject& subject = message->sent_subject();
+  const bool keeps_order = !subject.placer_order_number().empty() && order_digest == stored.order_digest() &&
+                           (subject.accession_number().empty() || correction.accession_number().empty());
+  stored.set_correction_study_uid(keeps_order ? "" : correction.study_instance_uid());
 }
 
 // A changed filter may also exclude an unchanged image, which says nothing against its result.
 void record_refused_correction(const RefusalEvent& refusal, RequestRow& row) {
   wire::SpooledRequest& stored = row.stored.value();
-  record_correction_study(refusal.identifiers, row);
+  record_correction_study(refusal.identifiers, refusal.key.order_digest, row);
   const auto input = refusal.inputs.find(stored.version_id());
   const std::string& tags = row.get_image().content_tags();
   if (input != refusal.inputs.end() && input->second.is_ineligible &&
@@ -116,7 +123,7 @@ void supersede_request(Transaction& transaction, RequestRow& row, RequestContent
       }
     }
     row.stored->set_superseding_id(successor.id);
-    record_correction_study(successor.stored.origin().identifiers(), row);
+    record_correction_study(successor.stored.origin().identifiers(), successor.stored.order_digest(), row);
   }
   apply_report_event(transaction, row, ReportEvent::kSupersede);
 }

@@ -149,9 +149,7 @@ uint32_t compute_former_order_mask(const wire::SpooledRequest& stored, const std
   }
   wire::ImageIdentifiers image;
   image.set_study_instance_uid(study_uid);
-  wire::Hl7Subject subject = create_hl7_subject({.accession_number = accession_number});
-  subject.set_placer_order_number(delivery->sent_subject().placer_order_number());  // C-FIND does not return it.
-  return select_other_orders(stored, image, subject);
+  return select_other_orders(stored, image, create_hl7_subject({.accession_number = accession_number}));
 }
 
 Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t subject_mask) {
