@@ -115,8 +115,9 @@ def test_destination_that_is_down_makes_the_gateway_refuse_no_scan(
     run_twinfer, start_cluster, tmp_path, request, allows_retrieval
 ):
     viewer = MockPacs(64)
+    viewer.select_status = lambda _: time.sleep(0.3) or SUCCESS  # A slow store frees the association for queries.
     request.addfinalizer(viewer.server.shutdown)
-    peer = describe_peer("viewer", viewer.server.server_address[1], outputs=["overlay"])
+    peer = describe_peer("viewer", viewer.server.server_address[1], outputs=["report", "overlay"])
     settings = ["spool_limit_mib=1", format_destinations(peer)]
     scans = [create_image_dataset(np.random.default_rng(seed).integers(0, 256, (200, 200)), 8) for seed in range(32)]
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings) as gateway:
@@ -127,5 +128,7 @@ def test_destination_that_is_down_makes_the_gateway_refuse_no_scan(
                 gateway.store_scans([scan])
                 wait_for_status(gateway, scan, "pacs", "delivered")
                 wait_until(lambda: gateway.get_metric(VIEWER_OUTAGE_METRIC) > 0, 120)
-        contrasts = [viewer.wait_for_report(scan, 120).pixel_array[:200, :200].std() for scan in scans]
-    assert (min(contrasts) > 0.8 * max(contrasts)) == allows_retrieval  # A reduction averages the noise.
+        overlays = [wait_until(lambda scan=scan: viewer.find_reports(scan)[1:], 120)[0] for scan in scans]
+    contrasts = [overlay.pixel_array[:200, :200].std() for overlay in overlays]
+    # A reduction averages the noise.
+    assert (min(contrasts) > 0.8 * max(contrasts)) == allows_retrieval

@@ -28,3 +28,6 @@ its records too. In the last eighth of a limit, the first 32 requests by id give
 each limit, which `twinfer plan` includes. A long enough outage still fills the spool, with up to about 11 kB per gray overlay instead of 100 to 200 kB.
 
 **Test.** `test_destination_that_is_down_makes_the_gateway_refuse_no_scan`, and the script `one_sender_fills_the_spool`.
+
+A tester of the fix (a model) showed that an overlay stayed blurred behind a slow store of its report, which had released the association for queries (`reduced_overlay_is_not_restored`).
+The retrieval now opens it again.

@@ -328,6 +328,7 @@ Result<std::shared_ptr<const imaging::Preview>> ImageVerifier::retrieve_preview(
                                                                                 const RequestRecord& record,
                                                                                 const imaging::DicomAttributes& source,
                                                                                 std::chrono::seconds timeout) {
+  TWINFER_RETURN_IF_ERROR(client.open_query_association());  // The report's store may have released it.
   ImageRetriever retriever(client, service_, record.priority, record.version.get(), source.sop_class_uid, timeout,
                            /*needs_preview=*/true);
   TWINFER_ASSIGN_OR_RETURN(const std::vector<RetrievedImage> files,
