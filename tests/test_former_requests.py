@@ -3,7 +3,6 @@
 Run as a program with the binaries of those releases as its arguments, this file writes data/former_requests.
 """
 
-import contextlib
 import json
 import shutil
 import signal
@@ -40,11 +39,9 @@ UNIDENTIFIED_SCANS = [create_stored_scan(2, PatientID=""), create_stored_scan(3,
 MISFILED_SCANS = [create_stored_scan(4, PatientID="EQUAL"), create_stored_scan(5, PatientID="CHANGED", **STUDY_TIME)]
 
 
-@contextlib.contextmanager
-def prepare_former_spools(start_cluster, allows_retrieval=False):
+@pytest.fixture(scope="module")
+def start_gateway(start_cluster):
     with start_cluster(dealers=2, gateways=1, round_trip_ms=0) as cluster, prepare_gateway(cluster, None) as gateway:
-        if allows_retrieval:
-            gateway.pacs.allow_retrieval()
         key = (gateway.data_directory / "spool.key").read_text()
         cluster.restart_node("gateway0")
 
@@ -61,12 +58,6 @@ def prepare_former_spools(start_cluster, allows_retrieval=False):
             cluster.restart_node("gateway0")
             return gateway
 
-        yield restart_with_spool
-
-
-@pytest.fixture(scope="module")
-def start_gateway(start_cluster):
-    with prepare_former_spools(start_cluster) as restart_with_spool:
         yield restart_with_spool
 
 
@@ -89,24 +80,15 @@ class UncheckedReportError(Exception):
 NO_INPUT = pytest.mark.xfail(strict=True, raises=UncheckedReportError, reason="no stored input")
 
 
-def assert_report_has_range_check(gateway, scan):
+@pytest.mark.parametrize("is_resent", [True, pytest.param(False, marks=NO_INPUT)])
+def test_report_of_0_2_0_has_a_range_check(start_gateway, is_resent):
+    gateway, scan = start_gateway("0.2.0"), MISFILED_SCANS[0]
+    gateway.store_scans([scan] if is_resent else [])
     gateway.pacs.select_status = lambda _: SUCCESS
     gateway.send_request("/v1/reports/release", method="POST")
     report = gateway.pacs.wait_for_report(scan)
     if any(UNCHECKED_NOTICE in str(element.value) for element in report.iterall() if element.VR == "UT"):
         raise UncheckedReportError
-
-
-@pytest.mark.parametrize("is_resent", [True, pytest.param(False, marks=NO_INPUT)])
-def test_report_of_0_2_0_has_a_range_check(start_gateway, is_resent):
-    gateway, scan = start_gateway("0.2.0"), MISFILED_SCANS[0]
-    gateway.store_scans([scan] if is_resent else [])
-    assert_report_has_range_check(gateway, scan)
-
-
-def test_unchecked_report_is_replaced_by_that_of_the_retrieved_image(start_cluster):
-    with prepare_former_spools(start_cluster, allows_retrieval=True) as restart_with_spool:
-        assert_report_has_range_check(restart_with_spool("0.2.0"), MISFILED_SCANS[0])
 
 
 def test_study_that_spans_the_upgrade_has_one_patient(start_gateway):

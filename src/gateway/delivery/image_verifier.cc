@@ -1,7 +1,5 @@
 #include "gateway/delivery/image_verifier.h"
 
-#include <spdlog/spdlog.h>
-
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
@@ -291,14 +289,6 @@ ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, cons
     set_former_result_alert(verdict->former_result_ids, state);
     if (const Status status = store_recheck_state(database_, request, std::move(state)); !status.is_ok()) {
       return {ImageState::kFailed, status.get_error().message};
-    }
-  }
-  // A result of a release before 0.3.0 may be out of range. The new request withdraws its report before the
-  // transmission.
-  if (verdict->state == ImageState::kPresent && RequestState(request.stored.state()) == RequestState::kSucceeded &&
-      !request.stored.has_is_out_of_range()) {
-    if (const Status status = resubmit_image(client, request, timeout); !status.is_ok()) {
-      spdlog::warn("cannot check the range of request {}: {}", id.to_hex(), status.get_error().message);
     }
   }
   return std::move<ImageVerdict&>(*verdict);
