@@ -25,6 +25,8 @@ twinfer_add_expected_failure(gateway_test AScanLateInACutGetsAnActiveVersionWith
                              "models_.1..version->id")
 twinfer_add_expected_failure(gateway_test HearsTheFirstRefusalOfASerialReceiverThatDiscardsIt
                              "take_late_refusals")
+twinfer_add_expected_failure(model_store_test ActiveVersionThatDoesNotFitIsDeletedAfterAFurtherRestart
+                             "next_catalog.get_versions")
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault
                              "values: fleet.run_scans")
 twinfer_add_expected_failure(transport_test FollowsALosslessPathOfNinetyPercentOfTheRate

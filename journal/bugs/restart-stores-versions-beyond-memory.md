@@ -11,6 +11,6 @@
 **What failed.** At first an active version waited too. An independent tester of that fix (a model) showed with `upload_waits_for_retired_plans` that a lost share then returned after 32 to 40 s instead of 1.2 s.
 
 **Cost.** After a restart, a publication waits for the plans of all inactive versions. An active version that does not fit can stop its pair's other models until those plans are complete,
-and it stays if the server is restarted again before that.
+and it stays if the server is restarted again before that. A third tester (a model) showed the latter on real processes. It is open, and needs a marker on the disk.
 
 **Tests.** `ShareStoreTest`, whose first test fails without the fix, and both scripts.

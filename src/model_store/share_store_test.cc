@@ -29,8 +29,8 @@ class ShareStoreTest : public ::testing::Test {
       const auto count = std::ranges::count_if(models, [](const auto& model) { return model->byte_count > 0; });
       return count <= max_version_count ? Status() : make_error(ErrorCode::kResourceExhausted, "{} versions", count);
     };
-    store_.emplace(loop_, executor_, disk_, verifier_, Party::kLeader, catalog_,
-                   ModelStoreLimits{.planner = &planner_, .check_model = check_model});
+    limits_ = {.planner = &planner_, .check_model = check_model};
+    store_.emplace(loop_, executor_, disk_, verifier_, Party::kLeader, catalog_, limits_);
   }
 
   void activate_version() {
@@ -63,6 +63,7 @@ class ShareStoreTest : public ::testing::Test {
   twinfer::testing::SimulatedExecutor planner_{loop_, 10s};
   identity::testing::FakeSignatureVerifier verifier_;
   ModelCatalog catalog_;
+  ModelStoreLimits limits_;
   std::optional<ModelStore> store_;
   Result<wire::UploadProgress> outcome_ = make_error(ErrorCode::kUnavailable, "the upload has not ended");
 };
@@ -92,6 +93,19 @@ TEST_F(ShareStoreTest, ActiveVersionIsDeletedIfThePlansShowThatItDoesNotFit) {
   copy_share();
   loop_.run_for(30s);
   expect_stored(false);
+}
+
+TEST_F(ShareStoreTest, DISABLED_ActiveVersionThatDoesNotFitIsDeletedAfterAFurtherRestart) {
+  start_store(2);
+  activate_version();
+  copy_share();
+  loop_.run_for(1s);
+  ASSERT_TRUE(outcome_.is_ok());
+  ModelCatalog next_catalog;
+  store_.reset();
+  const ModelStore next_store(loop_, executor_, disk_, verifier_, Party::kLeader, next_catalog, limits_);
+  loop_.run_for(60s);
+  EXPECT_EQ(next_catalog.get_versions().size(), 2);
 }
 
 }  // namespace
