@@ -244,6 +244,7 @@ mechanism's formulas and rules.
 - [DICOM speed under release 0.1.0](dicom-figures.md)
 - [What the fixes of 0.2.1 cost](fix-costs.md)
 - [What the fixes of 0.4.0 cost a gateway](fix-costs-0-4.md)
+- [What the second part of 0.4.0's fixes costs](fix-costs-second-part.md)
 - [What they cost the compiled networks](compiler-fix-costs.md)
 
 ## Bugs
