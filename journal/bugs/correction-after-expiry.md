@@ -24,3 +24,6 @@ request stays unseen: a query needs the UIDs, which the retention deletes.
 **Open.** An ineligible correction after the expiry does reach the gateway, but an alert needs a request to hold it. No fix was attempted.
 
 A reviewer (a model) noted that the digests outlasted an erasure. It now reads all of them, and deletes those of its selection. That was not timed, and a restore of an earlier backup brings them back.
+
+The digests of a merged patient then made a mere resend raise a false alert (`merged_resend_after_expiry_raises_alert`, by a further tester, a model). Only its report in the PACS counts now,
+so a second change of the whole study's patient after the expiry raises no alert for its copies.

@@ -110,6 +110,9 @@ void store_expired_report(Transaction& transaction, const std::string& id, const
     report.set_is_in_pacs(report.is_in_pacs() || (is_sent && delivery.destination() == kPacsDestination));
     report.set_has_copies(report.has_copies() || (is_sent && delivery.destination() != kPacsDestination));
   }
+  if (state.is_orphaned()) {  // A person has acknowledged the copies, whose patient is then no longer the stored one.
+    report.clear_has_copies();
+  }
   DocumentStore::store_document(transaction, kExpiredReportKind,
                                 compute_field_digest(digest_key, kExpiredReportKind, get_search_value(image)) + id,
                                 report.SerializeAsString());

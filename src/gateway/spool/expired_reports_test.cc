@@ -38,6 +38,16 @@ TEST_F(ExpiredReportTest, ResultOfAMergedPatientIsFoundAndARetractedOneIsNot) {
   EXPECT_EQ(count_former_results("FORMER"), 0U);
 }
 
+TEST_F(ExpiredReportTest, AcknowledgedCopyOfAMergedPatientRaisesNoSecondAlert) {
+  wire::SpooledRequest stored = create_sent_request("FORMER");
+  wire::Delivery& delivery = *stored.add_deliveries();
+  delivery.set_destination("hl7");
+  delivery.set_start_token(1);
+  stored.mutable_recheck()->set_is_orphaned(true);
+  expire_request(stored);
+  EXPECT_FALSE(list_former_results(spool_->get_database(), create_sent_request("MERGED"), "")->at(0).has_copies);
+}
+
 TEST_F(ExpiredReportTest, IsErasedOnlyWithItsPatient) {
   expire_request(create_sent_request("ERASED"));
   expire_request(create_sent_request("KEPT"));
