@@ -16,7 +16,10 @@ No result differed from the reference, no confirmed request was lost, and no bun
 | Attempts | A pair lost both disks, and `usage` lacked its last second of attempts | A stated limit |
 | Late W | A retraction followed the correction's message, which was in flight when the image became ineligible, and was retracted next | Known issue |
 | No alert | A viewer's copy got its note, but no `copy_orphaned`, after two unsent corrections and an exclusion | Known issue |
-| Slow answer | An erasure took over 21 s, or a search over 11 s | Seen under overload, and not examined further |
+| Slow answer | An erasure took over 21 s, or another request over 11 s | Known issue. Seen under overload, and not examined further |
+| Held successor | A wrong HL7 result's retraction waited to the end behind its correction's held report, without an alert. A restore had preceded it | Known issue, without a test. No fix was tried |
+| Memory | Servers peaked at 58 MiB with a limit of 2, for which the manual advises 52.7 | Known issue |
+| Refused order | A result was retracted and alerted after a correction to another order that was refused as erased | Probably right: the rule expects a successor, and is unchanged |
 
 Each kind was traced in one or two records. The others were assigned by their rule and their faults.
 
@@ -43,3 +46,23 @@ Each kind was traced in one or two records. The others were assigned by their ru
 | 337 | 675ed3a4 | PostgreSQL, no, yes | `--restores --rate 1.5` | Unsent W (13) |
 | 338 | 675ed3a4 | SQLite, yes, yes | | Late W |
 | 343 | 675ed3a4 | PostgreSQL, yes, no | `--rate 1.5` | Held |
+
+## The tester's seeds
+
+Four of the seeds that had shown the tester's finds ran again on 675ed3a4, with the tester's options. They now draw other stories. Merge and the tester's excluded body part did not recur.
+
+| Seed | Spool, dealers, C-GET | Further options | Verdict |
+|---|---|---|---|
+| 203 | PostgreSQL, yes, yes | 100 s, `--restores` | Held successor (4), unsent W (4), a retraction after its correction's message beside a restore (not traced), slow answer |
+| 216 | SQLite, no, yes | `--restores` | Unsent W (18) |
+| 225 | PostgreSQL, yes, yes | 120 s, `--dealers 2 --rate 1.5 --restores --vendor-gap-s 2.5`, faults `restore\|promote\|primary\|standby\|kill_gateway\|regions` of 4, 7 or 9 s | Unsent W (3) |
+| 254 | SQLite, yes, no | `--pairs 4 --memory-limit-mib 2 --rate 1.5` | Memory (8), attempts, refused order (2) |
+
+## The test in CI
+
+| Commit | Passed | Remark |
+|---|---|---|
+| f4cc2cbe | 3 of 3 | 120 s each |
+| ab7ea5f0 | 5 of 5 in a row | 120 to 151 s |
+| 43efbdee | 0 of 2 | A regression of 0829c830: the gateway resubmitted each report's image, also a cancelled one. f68ef081 undid it |
+| f68ef081 | 4 of 4 | 132 to 142 s |
