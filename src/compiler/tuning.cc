@@ -189,6 +189,7 @@ class Tuner {
       // An outlier can also overflow float32.
       if (!tuned.is_ok() && graph_.has_spline_or_product() && ratio < max_peak_ratio_) {
         max_peak_ratio_ = ratio;
+        error_factor_ = kMinErrorFactor;  // The outliers that have raised it may now be out of range.
         tuned = tune_graph();
       }
     }
