@@ -213,15 +213,19 @@ def test_shifted_branches_do_not_move_a_mask(shifts, cropped_row_count, compile_
     assert compute_result()["mask_regions"]["lung"] == pytest.approx(expected)
 
 
-@pytest.mark.parametrize("activation", ["Relu", "LeakyRelu"])
+@pytest.mark.parametrize("activation", ["Relu", "LeakyRelu", "Sum"])
 @pytest.mark.parametrize(("kernel_size", "first_index", "size"), [(3, 0, SIZE), (3, 1, SIZE), (4, 0, SIZE), (3, 4, 12)])
 def test_slice_of_a_transposed_convolutions_surplus_equals_its_pads(
     activation, kernel_size, first_index, size, compile_model, compute_result, tmp_path
 ):
     builder = GraphBuilder()
     _, features = add_coarse_logits(builder)
-    weights = builder.add_weights(8, 8, kernel_size, kernel_size)
-    features = builder.add_node(activation, builder.add_node("ConvTranspose", features, weights, strides=[2, 2]))
+    inputs = [features, builder.add_node("Neg", features)] if activation == "Sum" else [features]
+    branches = [
+        builder.add_node("ConvTranspose", tensor, builder.add_weights(8, 8, kernel_size, kernel_size), strides=[2, 2])
+        for tensor in inputs
+    ]
+    features = builder.add_node(activation, *branches)
     for axis in (2, 3):
         features = builder.add_slice(features, first_index, first_index + size, axis)
     logits = add_resize(builder, builder.add_convolution(features, 1, 8, 1, 1))

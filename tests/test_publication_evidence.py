@@ -230,6 +230,7 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
     ("form", "expected_message"),
     [
         ("first_layer", "the first layer's weights from the heat map"),
+        ("single_filter", "the first layer's weights from the heat map"),
         ("first_activation", "the first layer's weights from the heat map"),
         ("features", "the weights between the 8 channels of the heat map"),
         ("smaller_features", "the weights between the 8 channels of the heat map"),
@@ -240,9 +241,12 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
 )
 def test_heat_map_that_reveals_weights_is_refused(form, expected_message, publish_remotely, compile_model, tmp_path):
     builder = GraphBuilder()
-    maps = {"first_layer": builder.add_convolution("image", 2, 1, 3, 3)}
+    filter_count = 1 if form == "single_filter" else 2
+    maps = dict.fromkeys(["first_layer", "single_filter"], builder.add_convolution("image", filter_count, 1, 3, 3))
     maps["first_activation"] = builder.add_node("Relu", maps["first_layer"])
-    maps["features"] = builder.add_node("Relu", builder.add_convolution(maps["first_activation"], 8, 2, 3, 3))
+    maps["features"] = builder.add_node(
+        "Relu", builder.add_convolution(maps["first_activation"], 8, filter_count, 3, 3)
+    )
     if factor := {"smaller_features": 0.5, "larger_features": 2}.get(form):
         scales = builder.add_constant([1, 1, factor, factor])
         maps[form] = builder.add_node("Resize", maps["features"], "", scales, mode="linear")

@@ -13,7 +13,7 @@ from harness.dicom_files import encode_dataset, write_dataset
 from harness.dicom_peers import reserve_port
 from harness.pacs_index import QUERY_CONTEXT
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, request_association
-from pydicom import Dataset
+from pydicom import Dataset, uid
 from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelGet, StudyRootQueryRetrieveInformationModelMove
 from small_models import ACCEPT_EVERY_IMAGE, compile_linear_model
 from spot_model import FINDING_FLAGS, compile_spot_model
@@ -216,6 +216,18 @@ def test_queued_transfers_of_a_series_show_its_truncation_and_are_not_refused(ru
     assert [row["status"] for row in result.rows] == ["succeeded"] * len(listed_scans), result.stderr
     assert (result.returncode, "but lists only 2" in result.stderr) == ((1, True) if image_limit else (0, False))
     assert statuses == [SUCCESS] * 4
+
+
+def test_complete_series_of_another_class_is_confirmed(run_pacs_study):
+    uids = {
+        "StudyInstanceUID": "2.25.1",
+        "SeriesInstanceUID": "2.25.2",
+        "SOPClassUID": uid.XRayRadiofluoroscopicImageStorage,
+    }
+    result = run_pacs_study(
+        ScriptedPacs([create_scan(StudyDate=DATE, **uids) for _ in range(2)]), "--study-dates", DATE
+    )
+    assert (result.returncode, len(result.rows)) == (0, 2), result.stderr
 
 
 def test_failed_retrieval_of_a_series_confirms_no_listing(run_pacs_study):

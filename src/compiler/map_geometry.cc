@@ -60,8 +60,10 @@ struct NodeGeometry {
   bool has_conflicting_coverage = false;
   // Whether all positions read the same pixels, as a channel's scale in squeeze-and-excitation does.
   bool is_global = false;
-  // The input of a ConvTranspose whose positions the node still has on every path.
-  std::optional<NodeIndex> upsampled_node;
+  // If every path still has the positions of a ConvTranspose: their count without its surplus, and what its input
+  // covers. Otherwise the count is 0.
+  double upsampled_size = 0;
+  CoverageRange upsampled_coverage;
 };
 
 NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right) {
@@ -81,7 +83,10 @@ NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right)
                        merge_extremes(first_finest.coverage.end, last_finest.coverage.end)},
           .has_conflicting_coverage = first_finest.has_conflicting_coverage || last_finest.has_conflicting_coverage ||
                                       left.coverage.measure_gap(right.coverage) > 2 * coarsest_step[1],
-          .upsampled_node = left.upsampled_node == right.upsampled_node ? left.upsampled_node : std::nullopt};
+          .upsampled_size = left.upsampled_size == right.upsampled_size ? left.upsampled_size : 0,
+          .upsampled_coverage = {
+              merge_extremes(first_finest.upsampled_coverage.begin, last_finest.upsampled_coverage.begin),
+              merge_extremes(first_finest.upsampled_coverage.end, last_finest.upsampled_coverage.end)}};
 }
 
 class GeometryTracker {
@@ -134,15 +139,16 @@ class GeometryTracker {
     result.step *= factor;
     result.coarsest_step = result.coarsest_step.max(result.step.abs());
     result.is_global = result.is_global || get_size(index) == 1 || node.kind == NodeKind::kFlattening;
-    const std::optional<NodeIndex> upsampled_node = result.upsampled_node;
-    if (!map.samples.empty() || get_size(index) != get_size(node.inputs[0])) {
-      result.upsampled_node = find_upsampled_node(node);
-    }
     // A crop of exactly a ConvTranspose's surplus equals the attribute `pads`.
-    if (upsampled_node && factor == 1 && get_size(index) < get_size(node.inputs[0]) &&
-        std::abs(get_size(index) * result.step[0] - get_size(*upsampled_node) * geometries_[*upsampled_node].step[0]) <
-            kMaxAlignmentError * result.step[0]) {
-      result.coverage = geometries_[*upsampled_node].coverage;
+    const bool crops_surplus =
+        factor == 1 && get_size(index) < get_size(node.inputs[0]) && get_size(index) == result.upsampled_size;
+    if (!map.samples.empty() || get_size(index) != get_size(node.inputs[0])) {
+      const std::optional<NodeIndex> source = find_upsampled_node(node);
+      result.upsampled_size = source ? std::rint(get_size(*source) / get_map(graph_.nodes[node.inputs[0]]).step) : 0;
+      result.upsampled_coverage = source ? geometries_[*source].coverage : result.upsampled_coverage;
+    }
+    if (crops_surplus) {
+      result.coverage = result.upsampled_coverage;
     } else if (const std::optional<NodeIndex> source = find_covered_node(index)) {
       result.coverage = *source == node.inputs[0] ? result.coverage : geometries_[*source].coverage;
     } else {

@@ -42,7 +42,11 @@ std::vector<WeightDepth> compute_weight_depths(const Program& program, TensorInd
     for (const TensorIndex input : node.inputs) {
       depth = std::max(depth, depths[input]);
     }
-    if (is_weight_layer(program, node)) {
+    // A first layer with one filter is a convolution of each channel by itself too.
+    const auto* convolution = std::get_if<Convolution>(&node.operation);
+    const bool filters_scan = source == 0 && depth.layer_count == 0 && convolution != nullptr &&
+                              convolution->window.rows.size * convolution->window.columns.size > 1;
+    if (filters_scan || is_weight_layer(program, node)) {
       depth = {depth.layer_count + (depth.is_linear ? 0 : 1), true};
     }
     depth.is_linear &= !is_nonlinear_node(node);

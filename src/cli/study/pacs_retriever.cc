@@ -11,8 +11,6 @@ namespace {
 // An archive may first recall an old image from slower storage.
 constexpr std::chrono::seconds kPacsResponseTimeout(300);
 constexpr size_t kMaxStudyMatchCount = 100'000;
-// Between two instances of one queued transfer.
-constexpr Duration kMaxInstanceGap = std::chrono::seconds(2);
 
 // The values of the elements with `tag` and the VR UI, in any uncompressed encoding of a data set. It only searches for
 // the tag's bytes, so it also finds those within sequences.
@@ -87,14 +85,18 @@ Result<gateway::QueryAnswer> PacsRetriever::send_query(const char* level, const 
   return association_.value().send_query(query, kPacsResponseTimeout, kMaxStudyMatchCount);
 }
 
-Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
-  // An association has contexts for only a few classes.
-  if (!options_.move_address && !image.sop_class_uid.empty() &&
-      std::ranges::count(storage_classes_, image.sop_class_uid) == 0) {
-    storage_classes_ = gateway::list_retrieved_classes(image.sop_class_uid);
-    release_association();
-    TWINFER_RETURN_IF_ERROR(open_association());
+// An association has contexts for only a few classes.
+Status PacsRetriever::propose_storage_class(const std::string& sop_class_uid) {
+  if (options_.move_address || sop_class_uid.empty() || std::ranges::count(storage_classes_, sop_class_uid) > 0) {
+    return {};
   }
+  storage_classes_ = gateway::list_retrieved_classes(sop_class_uid);
+  release_association();
+  return open_association();
+}
+
+Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
+  TWINFER_RETURN_IF_ERROR(propose_storage_class(image.sop_class_uid));
   std::unique_lock lock(mutex_);
   instances_.emplace();
   requested_uid_ = image.uids.sop_instance_uid;
@@ -127,8 +129,10 @@ Status PacsRetriever::SeriesCheck::get_verdict() const {
                                     "the PACS neither counts nor sends a series, so its listing may be truncated"};
 }
 
-Status PacsRetriever::check_series(const std::string& study_uid, const std::string& series_uid,
-                                   std::set<std::string> listed_uids) {
+Status PacsRetriever::check_series(const PacsImage& image, std::set<std::string> listed_uids) {
+  TWINFER_RETURN_IF_ERROR(propose_storage_class(image.sop_class_uid));
+  const std::string& study_uid = image.uids.study_instance_uid;
+  const std::string& series_uid = image.uids.series_instance_uid;
   std::unique_lock lock(mutex_);
   const SeriesCheck& check = series_checks_[series_uid] = {std::move(listed_uids)};
   lock.unlock();
@@ -152,12 +156,10 @@ Status PacsRetriever::check_series(const std::string& study_uid, const std::stri
 
 std::map<std::string, Status> PacsRetriever::finish_series_checks() {
   std::unique_lock lock(mutex_);
-  const auto has_all_instances = [](const auto& entry) { return entry.second.has_all_instances(); };
-  // An unlisted instance may be the last one, so the transfers must also pause.
-  while (!series_checks_.empty() &&
-         instance_arrival_.wait_for(
-             lock, std::ranges::all_of(series_checks_, has_all_instances) ? kMaxInstanceGap : options_.store_timeout) ==
-             std::cv_status::no_timeout) {
+  const auto is_undecided = [](const auto& entry) { return !entry.second.has_unlisted_instance; };
+  // An unlisted instance may be the last one, and as late as any other.
+  while (std::ranges::any_of(series_checks_, is_undecided) &&
+         instance_arrival_.wait_for(lock, options_.store_timeout) == std::cv_status::no_timeout) {
   }
   std::map<std::string, Status> verdicts;
   for (const auto& [series_uid, check] : series_checks_) {

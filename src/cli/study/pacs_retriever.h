@@ -32,9 +32,9 @@ class PacsRetriever final : gateway::InstanceReceiver {
   Result<gateway::QueryAnswer> send_query(const char* level, const gateway::QueryKeys& keys);
   // The image's file.
   Result<std::string> retrieve_image(const PacsImage& image);
-  // Retrieves a whole series, to which no limit for queries applies, and discards it. Fails if that fails, or has an
+  // Retrieves `image`'s series, to which no limit for queries applies, and discards it. Fails if that fails, or has an
   // instance beside `listed_uids`. A PACS that queues its transfers sends them later: see finish_series_checks().
-  Status check_series(const std::string& study_uid, const std::string& series_uid, std::set<std::string> listed_uids);
+  Status check_series(const PacsImage& image, std::set<std::string> listed_uids);
   // Awaits the queued transfers of check_series(). By Series Instance UID.
   std::map<std::string, Status> finish_series_checks();
 
@@ -53,6 +53,7 @@ class PacsRetriever final : gateway::InstanceReceiver {
   gateway::StoreOutcome refuse_unidentified_instance(const Error& error, const gateway::Caller&) override;
   const gateway::AccessLog& get_access_log() const override { return access_log_; }
   gateway::Receipt create_receipt() override { return {}; }
+  Status propose_storage_class(const std::string& sop_class_uid);
   // Returns the final status.
   Result<Uint16> send_retrieval(const char* level, const gateway::QueryKeys& keys);
   // Returns whether the study has requested it.

@@ -232,8 +232,10 @@ class PacsStudyRun {
     }
     TWINFER_RETURN_IF_ERROR(listing.completeness);
     for (const auto& series : listing.unconfirmed_series) {
+      const auto image = std::ranges::find(listing.images, series.first,
+                                           [](const PacsImage& listed) { return listed.uids.series_instance_uid; });
       TWINFER_RETURN_IF_ERROR(run_retrieval<bool>(series.second.size(), [&]() -> Result<bool> {
-        TWINFER_RETURN_IF_ERROR(retriever_.check_series(study_uid, series.first, series.second));
+        TWINFER_RETURN_IF_ERROR(retriever_.check_series(*image, series.second));
         return true;
       }));
     }
