@@ -14,15 +14,18 @@ The networks are not those of [the earlier runs](measured-models.md). `tools/exp
 | MobileNetV3-L | 463 | 323.53 | 463 | 323.53 | 0.0020 |
 | U-Net on ResNet-18 | 111 | 122.65 | 111 | 122.65 | 0.0034 |
 | ViT-S/16 | 750 | 1,176.34 | 750 | 1,176.34 | 0.0011 |
-| EfficientNet-B0 | 591 | 739.74 | Refused | | |
+| EfficientNet-B0 | 591 | 739.74 | 529 | 695.76 | 0.0069 |
 
 ConvNeXt-T, ViT-B and ResNet-18 at 512x512 were **not compiled again**, for lack of processor time. The later [measurement at decision nodes](bugs/saturated-decision-hides-errors.md) is not in these runs.
 It changes only networks that have such a node.
 
 ## The refused EfficientNet
 
+`fda266d1` refused it, so its row is from after the fix below.
+
 This is the first real network that reaches the [check of outliers](rare-findings.md#outliers). Its first allocation has the predicted miss rate 3.0e-4, as the one that 0.3.0 accepts. But one of the 141 outliers that stay in range
 has an error of 0.0143, above the tolerance. The tuner then raises its error factor from 1.2 to 2.2, which 38-bit rings do not reach with either limit for outliers, and advises the tolerance 0.016.
-So the check does catch the miss that it was built for, at the cost of this model. An EfficientNet with another head [compiles unchanged](rare-findings.md#cost).
+So the check does catch the miss that it was built for. An EfficientNet with another head [compiles unchanged](rare-findings.md#cost).
 
-The narrower limit is tried with the raised factor, although it may put the outlier out of range. Resetting the factor there is one line, whose compilation was stopped before its result.
+The narrower limit was tried with the raised factor, although it may put the outlier out of range. The factor now starts again there. The network then compiles at a predicted rate of 2.6e-4, with a largest error of 0.0090
+on 352 perturbed copies, of which 37 are out of range. No small graph reaches this case, so only this run shows it.

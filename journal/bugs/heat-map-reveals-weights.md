@@ -10,6 +10,7 @@
 scan, or separates another output from a heat map with more channels than there are scores. The compiler prints that refusal. It needs no record, so it also applies to files of earlier releases.
 
 An independent tester of scores (a model) passed the first version with a Resize of the features, and recovered the weights to 0.01. So a convolution of each channel by itself is no layer, and a sum of one tensor's selections reveals it.
+That let a first layer with one filter pass, as another tester (a model) showed, so a window over the scan itself counts.
 
 **Rejected.** A refusal in the compiler: trials have two or three layers, and no hospital gets their maps. A flag that overrides it: it would become the first answer to the refusal.
 

@@ -7,6 +7,6 @@
 **Cause.** The [coverage](../output-kinds.md#the-position) took that Slice for a crop of the image.
 
 **Fix.** A crop that leaves exactly the stride times a ConvTranspose's input covers what that input covers, as `pads` does. The first version followed only nodes with one input, so another tester (a model)
-found the shift again behind a LeakyRelu or an InstanceNormalization. Each node's geometry now carries that input through merges.
+found the shift again behind a LeakyRelu or an InstanceNormalization. Each node's geometry now carries that size and coverage through merges, also of two ConvTransposes, which a third tester (a model) had summed.
 
 **Test.** `test_slice_of_a_transposed_convolutions_surplus_equals_its_pads`.

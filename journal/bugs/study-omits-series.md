@@ -23,7 +23,8 @@ A reviewer of the known issues (a model) noted that last case. Of four images of
 
 - A listing of several images that is the largest so far, and has no count, is compared with a retrieval of its whole series, to which no limit for queries applies. The cost is a second transfer of such series.
   An independent tester of scores (a model) showed that a failed or queued retrieval counted as a confirmation, and that a late instance which references the requested one displaced it. Now a failed retrieval
-  fails the listing, queued instances are acknowledged and awaited until the run's end, and an instance is known by its own UID element. A queue that pauses for 2 s just before the last unlisted instance can still hide it.
+  fails the listing, queued instances are acknowledged and awaited until the run's end, and an instance is known by its own UID element. Another tester (a model) hid an image behind a pause of over 2 s, so such a run now ends only after 60 s without an instance.
+  It also found that the series' class was not proposed for C-GET (`test_complete_series_of_another_class_is_confirmed`).
 - A day whose parts have more studies than its answer now shows the limit, which the series' listings are then checked against.
 - A refused query for a study's count no longer fails its listing. That query had broken the script `refused_day_is_not_split`, whose PACS answers only queries with a Study Time.
 
