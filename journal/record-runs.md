@@ -65,4 +65,4 @@ Four of the seeds that had shown the tester's finds ran again on 675ed3a4, with 
 | f4cc2cbe | 3 of 3 | 120 s each |
 | ab7ea5f0 | 5 of 5 in a row | 120 to 151 s |
 | 43efbdee | 0 of 2 | A regression of 0829c830: the gateway resubmitted each report's image, also a cancelled one. f68ef081 undid it |
-| f68ef081 | 4 of 4 | 132 to 142 s |
+| f68ef081 | 8 of 8 | 123 to 142 s, four at once on 8 busy cores |
