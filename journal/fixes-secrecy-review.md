@@ -20,7 +20,7 @@ a server a scan, a weight or a result.
 
 | | Objection | State |
 |---|---|---|
-| 1 | The holder of a ledger's copy trusts the name in the request. So a deviating server can add records to another pair's ledgers through its own operator's copies, and make that pair's audit fail | Open |
-| 2 | The digests of an expired report cover the Patient ID, name, birth date and accession number, and confirm a guess with the spool's key. An erasure of that patient leaves them, and the table of data on disk omits them | Open |
-| 3 | Hospitals and other vendors now see that and when a name is restricted. The trust model omits this | Open |
+| 1 | The holder of a ledger's copy trusts the name in the request. So a deviating server can add records to another pair's ledgers through its own operator's copies, and make that pair's audit fail | Fixed in 0f41cff1, without a test |
+| 2 | The digests of an expired report cover the Patient ID, name, birth date and accession number, and confirm a guess with the spool's key. An erasure of that patient leaves them, and the table of data on disk omits them | Fixed in 719cacdf, and in the table. A restore of an earlier backup brings them back |
+| 3 | Hospitals and other vendors now see that and when a name is restricted. The trust model omits this | Documented |
 | 4 | `infer` decrypts and hashes a result from its temporary file before the overlay, but an out-of-range result has no logits and is never there. So the overlay's work differs with that bit. No scan waits for it | Open |
