@@ -64,7 +64,7 @@ and each new limit an argument, with the exceptions below.
 |---|---|---|
 | 1 | Seed 11 of `PausedPair...` left CI, while the two other repaired seeds stayed | Fixed in b9fb24ed |
 | 2 | The promise checker would pass a gateway that never binds at the acceptance | The record checker demands a fault, and has a planter for it |
-| 3 | The copy of a large share left the known issues, but the recovery was measured at 10.3 and 10.8 s during a publication, on a loaded machine | Open |
+| 3 | The copy of a large share left the known issues, but the recovery was measured at 10.3 and 10.8 s during a publication, on a loaded machine | Answered after the review: [on idle cores](fix-costs-second-part.md), all 12 recoveries took at most 6.9 s |
 | 4 | A flipped bit during a task became a limit without a fix. The argument covers only the last instruction, and repeating the task would find the tested flip | It is an open bug again |
 | 5 | The loss of `attempts` after a stall of both usage files and a crash has no row | It has a row |
 | 6 | The manual no longer says that a checksum finds any change within one word | Restored |

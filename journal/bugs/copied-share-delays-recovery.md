@@ -16,6 +16,8 @@
 | After | 7.8; 7.4; 8.9 | 8.9 (2.6); 8.8 (2.5); 8.5 (2.4) | 9.0 (2.7); 8.7 (2.5); **10.3** (2.7) |
 | After, with 12 stored versions | 8.5 | 8.7 (2.6) | **10.8** (3.1) |
 
+On idle cores, [all 12 recoveries](../fix-costs-second-part.md) took at most 6.9 s, also beside 40 stored versions.
+
 **Rejected.** No limit: the source's scans share its interface, and several servers may copy at once.
 
 **Cost.** For about a second per copy of ResNet-18, the source's scans have half of the interface instead of seven eighths.

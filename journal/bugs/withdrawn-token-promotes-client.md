@@ -12,4 +12,4 @@
 
 **Cost.** Such a site must write the name before the token before it upgrades. `token-1 TOKEN` keeps the former name.
 
-**Test.** `test_position_of_a_token_names_no_administrator`. The promise check's own token file now has a name.
+**Test.** `test_position_of_a_token_names_no_administrator`. The promise check's own token file now has a name, and so has that of the testers' scripts of the limits, whose gateways no longer started.
