@@ -84,6 +84,16 @@ def test_slow_pacs_with_one_association_gets_each_report_once_and_live_ones_firs
         assert len(pacs.offered_reports) == 21
 
 
+def test_retry_command_during_an_attempt_is_not_lost(gateway):
+    def select_status(_):
+        gateway.send_request("/v1/reports/retry", b"")
+        return SUCCESS if len(gateway.pacs.offered_reports) > 12 else CANNOT_UNDERSTAND
+
+    gateway.pacs.select_status = select_status
+    gateway.store_scans([scan := create_scan()])
+    gateway.pacs.wait_for_report(scan, 120)  # The delays of 12 refusals add up to more than 20 minutes.
+
+
 def test_refused_reports_raise_the_alert_and_can_be_listed_retried_and_dropped(gateway):
     pacs, scans = gateway.pacs, [create_scan(seed) for seed in range(3)]
     pacs.select_status = lambda _: CANNOT_UNDERSTAND

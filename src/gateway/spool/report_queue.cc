@@ -103,6 +103,12 @@ void record_refusals(Transaction& transaction, ReportColumns& report, uint64_t c
                  cause);
 }
 
+void apply_retry_command(Transaction& transaction, const LeasedReport& report, ReportColumns& columns) {
+  if (transaction.get_state().retry_command_count() != report.retry_command_count) {
+    columns.due_us = 0;
+  }
+}
+
 // A damaged report gets no further attempts, so that it raises the alert and holds up no other.
 std::optional<LeasedReport> lease_report(Transaction& transaction, RequestRow& row, const std::string& destination) {
   ReportColumns& columns = row.reports.at(destination);
@@ -135,7 +141,8 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, RequestRow& r
       .skips_query = stored.skips_query(),
       .site_findings = load_site_findings(stored),
       .is_preview_reduced = stored.is_preview_reduced(),
-      .due_us = due_us};
+      .due_us = due_us,
+      .retry_command_count = transaction.get_state().retry_command_count()};
 }
 
 std::optional<LeasedReport> lease_due_report(Transaction& transaction, const ReportFilter& filter,
@@ -352,6 +359,7 @@ Status ReportQueue::mark_delivered(const LeasedReport& report) {
 Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view cause) {
   const auto record_refusal = [&](Transaction& transaction, RequestRow&, wire::Delivery&, ReportColumns& columns) {
     record_refusals(transaction, columns, columns.refusal_count + 1, cause);
+    apply_retry_command(transaction, report, columns);
   };
   return end_attempt(report, "", record_refusal, StudyAccess::kRelease);
 }
@@ -374,6 +382,7 @@ Status ReportQueue::defer_report(const LeasedReport& report, std::string_view ca
         const uint64_t undelayed_us = is_overdue ? now_us : report.due_us;
         schedule_retry(columns, row.stored.value().skips_query() || !has_delay ? undelayed_us : due_us,
                        fmt::format("{}{}", is_overdue ? kOverduePrefix : "", cause));
+        apply_retry_command(transaction, report, columns);
       });
 }
 
@@ -438,6 +447,7 @@ Result<std::map<std::string, Backlog>> ReportQueue::count_backlogs() {
 
 Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
   Result<size_t> count = database_.run_write([&](Transaction& transaction) -> Result<size_t> {
+    transaction.get_mutable_state().set_retry_command_count(transaction.get_state().retry_command_count() + 1);
     if (!id) {
       transaction.get_mutable_state().clear_min_due_times_us();
       return transaction

@@ -38,6 +38,7 @@ struct LeasedReport {
   ModelFindings site_findings;      // At the request's acceptance.
   bool is_preview_reduced = false;  // See spool_shares.h.
   uint64_t due_us = 0;              // Before the lease.
+  uint64_t retry_command_count = 0;  // The spool's, at the start of the lease.
 };
 
 // What the start of an HL7 message stores.
@@ -119,7 +120,8 @@ class ReportQueue {
   // From the last result of that method in this process. Does not block.
   size_t get_overdue_count() const { return overdue_count_; }
   // Makes the report `id`, or else every report with a refusal or a deferral, due now. Returns their number. kNotFound
-  // for an unknown `id`.
+  // for an unknown `id`. An attempt in progress may have missed what the caller has corrected, so its failure causes no
+  // delay.
   Result<size_t> retry_reports(std::optional<RequestId> id);
   // Erases the report and its delivery context. The request's outcome stays. kNotFound for an unknown `id`.
   Status drop_report(RequestId id, const std::optional<Receipt>& receipt = {},

@@ -275,6 +275,32 @@ TEST_F(SpoolTest, RefusedReportBacksOffAndCanBeListedRetriedAndDropped) {
   EXPECT_EQ(spool_->read_request(record.id)->state, RequestState::kSucceeded);
 }
 
+TEST_F(SpoolTest, RetryCommandDuringAnAttemptRemovesTheDelayOfItsFailure) {
+  ReportQueue& reports = spool_->get_reports();
+  const RequestRecord record = add_request({.delivery_context = "context"});
+  end_pending_requests();
+  for (const bool is_refusal : {true, false}) {
+    const auto fail_attempt = [&](const LeasedReport& report) {
+      return is_refusal ? reports.mark_refused(report, "status A700") : reports.defer_report(report, "no image", 24h);
+    };
+    for (size_t count = 0; count < 12; ++count) {
+      advance_clock(ReportQueue::kMaxRetryDelay);
+      ASSERT_TRUE(fail_attempt(claim_report().value()).is_ok());
+    }
+    for (const std::optional<RequestId> id : {std::optional<RequestId>(), std::optional(record.id)}) {
+      advance_clock(ReportQueue::kMaxRetryDelay);
+      const LeasedReport report = claim_report().value();
+      EXPECT_EQ(*reports.retry_reports(id), 1);
+      EXPECT_FALSE(claim_report());
+      ASSERT_TRUE(fail_attempt(report).is_ok());
+      const std::optional<LeasedReport> repeated_report = claim_report();
+      ASSERT_TRUE(repeated_report);
+      ASSERT_TRUE(fail_attempt(*repeated_report).is_ok());
+      EXPECT_FALSE(claim_report());
+    }
+  }
+}
+
 TEST_F(SpoolTest, NoPrioritySenderOrVersionFillsTheSpool) {
   options_.limit_bytes = 256 << 10;
   reopen_spool();
