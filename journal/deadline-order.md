@@ -75,3 +75,15 @@ seed's drain in seconds, and the p99 of new scans from 15 s on.
 | The link allows 2.2, at 64% | 179; 98 | 186; 104 | 108; 4.70 |
 
 So the gain is the kept pools', and the order adds none where deadlines are far. The last row misses the p99: its online traffic alone takes half of the link, and bursts find no slack.
+
+## Details as of 0.4.0
+
+Clients tell the leader their late requests' deadlines. If those of any time window need over 60% of the pair's measured
+capacity, new live scans *yield*: the pair serves the earliest deadline first. Urgent scans never do.
+
+| Case | Order |
+|---|---|
+| No scan yields | Urgent scans, new ones, late ones of the last 15 s, the backlog by deadline, and backfill. Every fourth offer rotates among the hospitals, and a backlog without progress takes a token every 3 s |
+| Two thirds of the target remain until a deadline | The request may use a token |
+| A *flood*: a hospital is overloaded, or its late requests exceed the whole pair | It yields before the others, who never yield to it. Its late requests get no token while others have any |
+| An *overload*: without an outage, a hospital's requests keep expiring for a quarter of their deadline | It stops yielding to its own backlog. All hospitals do if it needs at most a quarter of the pair, or if deadlines of at most 15 s exceed the capacity |

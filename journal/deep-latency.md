@@ -115,3 +115,8 @@ With 32 and 8 MiB tables, `model inspect` gives ResNet-18 42.02 and 46.43 MB eac
 A gate sends only through `OtGateBuilder`, which aborts on a reused mask. So a leak cannot be planted in a gate's description, and the mutants of the carry networks, the chained gates and the threshold
 gates each remove one mask in the builder. Three more remove the builder's own checks. Others cover a `Threshold`'s width and domain, four ways of hiding the out-of-range bit, and the checksums of guard chunks and guard states, which two new
 tests damage. The 14 mutants run in about 2 s together. No test reaches the line of `TwoPartySource` that reports a damaged draft.
+
+## Details as of 0.4.0
+
+With more than 32 data connections, the leader fills the pool once the records are copied, while it still dials. A
+starting server loads its active versions at once, if all of them fit its memory.

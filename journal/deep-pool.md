@@ -154,3 +154,7 @@ Backfill claims no memory while another version has live scans.
 Freed buffers are cached only below 7/8 of `memory_limit_mib`, and for at most 20 s. The code, up
 to 0.4 MiB per connection, the kernel's socket buffers and a share file that is being read are outside the account, so give
 a server 50 MiB and a third more than its limit.
+
+## Details as of 0.4.0
+
+The leader orders triples only into memory that has stayed free for a minute. A worker wipes what is dropped.

@@ -85,3 +85,25 @@ A gateway replaces its tombstone file atomically.
 SQLite commits to a write-ahead log with `synchronous = FULL`. `secure_delete` zeroes deleted rows, and the log is truncated
 once a second. Two more files reveal a restored copy: the spool records the inode and change time of the empty
 `spool.anchor`, and `spool.watermark` holds the number of submissions, outcomes and erasures that the gateway has seen.
+
+## Details as of 0.4.0
+
+Format 7 has the tables above, and `study_leases`. The database shows ids, times, priorities, versions and sizes. Every
+other value is a keyed digest, or an encrypted message of `proto/spool.proto`, an input or a preview.
+
+- An encrypted value is a random 12-byte nonce, the AES-256-GCM ciphertext and its tag, with `TABLE:ROW_KEY` as the
+  associated data. A keyed digest is the first 16 bytes of an HMAC-SHA-256. Their keys are the HMACs of
+  `twinfer spool encryption` and `twinfer spool digests` under the spool's key.
+- An image's tombstone has such a digest of `SIZE:PATIENT_ID:SOP_INSTANCE_UID`, where `SIZE` counts the ID's bytes,
+  under the digest of `tombstone digests`. A study's UID or `*` in the last place covers the whole study. For a
+  scan other than DICOM, the input's checksum in hexadecimal is the UID. A rejection note's tombstone has such digests
+  of a listed UID with its study, and of each field of its patient.
+- An input is the SHA-256 of the request id, the version id and the elements, and then those elements, less their
+  minimum and packed as in `src/ring/bit_packing.h`.
+- A preview is the source's and its own height and width as `uint32`; one byte each for the channel count, the reversal
+  of rows and of columns, and the transposition; and a Zstandard frame with one byte `r` per sample. The sample is
+  `p + 5 * (r - 51)`, clamped, where `p` is `(left + 2 * above + right + 2) / 4` in the row above, or 0 in the first
+  row. Releases up to 0.2.1 stored JPEG-LS.
+
+The files `spool.anchor`, `spool.watermark` and `TOMBSTONE_FILE.clock` reveal a restored copy. The
+request log has each confirmed request's id, state and time.

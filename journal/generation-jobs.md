@@ -130,3 +130,13 @@ flight of the running scans if they filled the network's queues.
   needs more than 600 Mbit/s, nothing is paced.
 - The engine and the dealers send one transfer after the other, at the lowest rate that meets every due time. The
   follower sends F at least as fast as it receives the leader's.
+
+## Details as of 0.4.0
+
+| Job | Runs | Makes |
+|---|---|---|
+| `OtBootstrapJob` | Once per session, before the pair is ready | A *base* of correlated OTs |
+| `DigestJob` | Once per weight mask, or per version with short fractions | The *digests*, which encode each server's mask or weights |
+| `PadJob` | Per bundle, or per part of a preemptible one | Its OTs |
+| `TripleJob` | Per bundle, possibly long before the rest | Its triples |
+| `GuardBitJob` | Per bundle, after its OTs are checked | The guard bits that no gate takes, and the triples from OTs |

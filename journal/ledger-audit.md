@@ -32,3 +32,11 @@ may lag. A second copy of one operator's export still passes as the other's.
 `test_mixed_builds.py` has a dealer with constant seeds, and a server without dealers whose random source repeats after a
 restart. `test_the_audit_fails_if_an_export_lacks_the_other_operators_records` fails on 0.1.0. `test_status_shows_the_mode_…` checks
 that the open pages name no hospital; the CA expiry metric had named all of them.
+
+## Details as of 0.4.0
+
+A ledger's tables `sessions`, `records`, `consumed_bundles` and `refused_reuses` hold ids, and `seed_uses` holds 16
+bytes of each seed's SHA-256. An export has them as `bundle_uses`, `mask_uses`, `refusals` and `seed_uses`, with their
+sizes in `row_counts`. From format 5, `summary` has the times of its oldest and newest source, and a SHA-256 chain over its version, those
+and its sorted rows. An incremental export has them from the previous export's last record of each session, and its
+last seed, on. The partner does not copy `seed_uses`. An audit index adds the parties that have shown each row, and the lost records.

@@ -41,3 +41,10 @@ covers it as before.
 - Winograd's algorithm now needs a ring of at most 29 bits on a server. One layer of ResNet-18 has 30 and runs directly,
   in 2.0 ms instead of 1.3.
 - A ring of 32 bits keeps two products. They are arranged to give the same offset, so the dealer has one code path.
+
+## Details as of 0.4.0
+
+- Without a dealer, the bundle holds shares of `C`. With [short fractions](../docs/internals/generation.md#beaver-triples) it holds shares
+  `v_i` of `W * A` instead, and a party computes `(F + 2 B_i) * E / 2 + v_i`.
+- A dealer keeps `C` as the tensor's *offset*, applies the same linear operations to it as the parties do to their
+  shares, and folds it into the next gate's mask. It shares an offset only at an output and before a convolution.

@@ -173,3 +173,13 @@ modes. Those take up to 56 bits, and a pair's triples up to 38. Messages and bun
 
 The servers run the same gates, with the same flights and online bytes. Each expands its choice bits and pads from its seed, and the
 dealer sends one correction per pad bit, which contains a pad bit of the other server. An input's [offset](../docs/internals/protocol.md#convolution) is shared first.
+
+## Details as of 0.4.0
+
+In a *level*, one side commits its shares of some bits, and the other replies with corrections, which evaluates a
+Boolean formula of any depth. A carry is a tree of such formulas. A chain takes the fewest OTs and a tree of small
+digits the fewest bits, so dynamic programming finds the cheapest network. The carries then select the output word. The
+two sides send and store different amounts, so the servers swap roles between bundles.
+
+A generated triple leaves one *guard bit* `m_i` per side, with `x = x_0 + x_1 + m_0 m_1`. That product is a carry, so a
+gate that is a convolution's only consumer takes `m_i` as one more low bit. Any other output needs one OT.

@@ -24,7 +24,7 @@ set it to a bit of its choice, such as the diagnosis, and watch for the repetiti
 | The report's summary | `Failed`, with the advice | A program can read `Succeeded` without a finding as a normal scan |
 | A held-out image is out of range, but accurate | The compiler tries wider ranges, and keeps the accurate model if none helps | We first only counted such images. One existing test's held-out image then lost its score |
 | `--expected-scores` has such an image | It is compared in float32, and counted | A refusal would block a vendor whose pipeline is right |
-| The input | Every new model reduces it exactly | With pixels from -256 to 510, about 1,140 bits gave a first-layer kernel in the review. Later layers stay exposed to valid pixels |
+| The input | Every new model reduces it exactly | With pixels from -256 to 510, about 1,140 bits gave all or part of a first-layer kernel in the review, with a cosine above 0.9997 in 8 of 8 runs. Later layers stay exposed to valid pixels |
 
 ## Measurements
 

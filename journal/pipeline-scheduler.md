@@ -66,3 +66,13 @@ measure. Smaller regions repeat Winograd's transform of the weights and were not
 tile sets the latency, and it never waits for that limit.
 
 The test is `EachGateHasTheLargestTilesThatFitTileMessageBytes`.
+
+## Details as of 0.4.0
+
+In each direction, a flow's messages have byte offsets in the graph's topological order. A party may compute a message
+that ends within `window + grant_bytes * grants received`, and the receiver sends a grant for each `grant_bytes` that it
+consumes. So a flow buffers at most `window` bytes, also when the partner pauses.
+
+Credits cannot deadlock. `window` exceeds, by at least one grant, the most bytes that are unconsumed when the nodes run
+in order. At the first node that is incomplete at either party, all earlier consumers are complete and less than one
+grant is withheld, so its message is within the limit. Flows share no credits.

@@ -99,3 +99,13 @@ No cryptography has changed. A part is an `ot::Extension` with its own seed and 
    bundle's remaining iterations. A leader that runs another order than it names fails the check or corrupts its own results, as it could with whole bundles. Rules 1 to 3 are local to each server.
 5. **A deviating leader chooses only where checks fall.** The most that it gets is one check per iteration, as in Ferret, and as it could already get with the bundles of a small model.
 6. **Nothing new is stored.** Parts, drafts and bases end with the session, and a bundle is recorded when a scan takes it.
+
+## Details as of 0.4.0
+
+Each model has its own target, which is at least 1.3 times its idle latency. A model whose target is at least twice
+another's gets only the link, workers, generation and memory that the faster one's live scans leave, except for
+3 bundles in at most a third of the pool's memory, and an eighth of the [generation](../docs/internals/generation.md#preemptible-orders). Its
+scans without a token leave 3 bundles, or 2 of a pool of 3, and wait while the faster model's pool is below three quarters.
+Slower models have separate tokens, and a faster pool falls to half while they replace those bundles.
+Its timeouts grow with the excess of its target over `latency_target_s`: a server's drain by twice that time, an
+attempt's by three times, and an activation's wait by ten times.

@@ -271,3 +271,19 @@ All cases use ResNet-18. These have a fault every 20 s and one rollback, and the
 | | | p99 of new scans from 15 s on, s | 2.30 | 1.95 |
 | 16 pairs, 3% above the capacity for 10 minutes, no deadline | 4 | Median, s | 2.00 | 2.02 |
 | | | Slowest, s | 171 | 466 |
+
+## Details as of 0.4.0
+
+1. Every 100 ms, each leader reports its *idle latency*, its *backlog* (the time that the running scans' remaining bytes
+   will take) and its *penalty* (by how much the pair is [slower than usual](../docs/internals/scheduling.md#slow-pairs)).
+2. The client sends the scan to the pair with the lowest sum, to which an empty pool adds half of the target's slack.
+   It is connected to 4 random pairs, and to more under load. While it has requests or a slow pair, it exchanges the
+   costliest one every second.
+3. The leader needs a bundle and memory. It admits an urgent or live scan if its hospital has a *token* and the scan
+   will meet the latency target. A hospital has 3 tokens per pair, which return at a quarter of the pair's rate, or at
+   an equal part if more hospitals compete.
+4. Any other scan, including backfill and a scan that is already *late*, needs *spare capacity*: the backlog stays
+   within half of the target's slack, and bundles and memory remain for 3 live scans.
+5. Leaders offer spare capacity to the waiting clients, in the [order of their requests](../docs/internals/scheduling.md#late-requests).
+6. If the attempt [may miss the target](../docs/internals/scheduling.md#slow-pairs), the client starts a second one on another pair, with fresh
+   shares. The first result counts.

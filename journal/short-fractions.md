@@ -66,3 +66,10 @@ successor's commit.
   each frame of digests and never failed without the fix, since the tasks run ahead of the paced frames. The test now flips right after the check.
 - **A false alarm of faulty memory.** An opening whose windows read only padding never releases its tiles, and the final checksum omitted them. No unit test compared checksums on such a layout; 4 of 2,000 simulated seeds found it.
 - A first draft failed the digest job on a wrong checksum of the shares. That ends the session without reading the share from disk again, so it could repeat forever.
+
+## Details as of 0.4.0
+
+A fraction's rounding error is multiplied by the digested value. `B_i` is uniform, so a fraction needs 29 to 40 bits.
+*Short fractions* need 13 to 21: the weights are shared modulo 2^64, the digests cover `W_i`, and only the short `W`
+multiplies the errors. They apply if the manifest declares each convolution's norm, as a new model with rings of up to
+32 bits does, and no sum of squares reaches 2^48.

@@ -81,3 +81,18 @@ Near the capacity there are no bundles for hedges.
 | `PauseDoesNotLowerTheEstimatedRate` | It required no penalty 1.5 s after a pause. It now allows only the pings' part, at a delay ratio below 0.15 |
 | `FramesCountAgainstThePartnersSilence` | It drops the ping, which would end the silence too |
 | The simulator's workers | The ping's empty task takes no time, where other tasks take a random one |
+
+## Details as of 0.4.0
+
+A pair's servers pass a ping back and forth all the time, through their event loops and a worker, as a scan's flights
+go. Its delay over the last 0.2 or 1.5 s, whichever is higher, gives the penalty. So clients avoid a slow host before it
+gets a scan, and return within seconds. A ping cannot show a lack of bandwidth or a slow CPU. Those add the lag of the
+pair's scans to the penalty, and after 20 s a scan tries the pair again.
+
+| The attempt | Its second attempt needs |
+|---|---|
+| A server is silent for 0.3 s | Any pair that admits it |
+| The scan lags so that a new attempt would win | Spare capacity on a pair that is timely despite its penalty |
+| The scan would miss the target if its pair's delay grew, beyond what the best pair's noise explains | Spare capacity and a half-full pool on a pair that still meets this request's target |
+
+A host that becomes slow after about a scan's first second makes it late, since no new attempt can be timely then.

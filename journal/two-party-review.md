@@ -107,3 +107,15 @@ it counted 117 MB for this design, and all of them show the weights to one party
 | Jaguar (2026) | Cheetah's bytes divided by 1.16 to 1.76 | It claims exact truncation |
 | SecONNds (2025) | 420 MiB for SqueezeNet | One of its variants |
 | Flash (2024) | Under 1 GB for ImageNet | It needs a retrained model |
+
+## Details as of 0.4.0
+
+A server that deviates learns nothing from its partner's messages. With dealers, each has a mask that only its sender
+and the dealer know. Without, the argument replaces them by random bits in this order. No paper covers the whole.
+
+1. Gate and guard-bit messages: each has pad bits of its own, and no plaintext depends on its own mask. This step needs
+   the OT checks.
+2. Each opening's key, fractions and `E`, from the last to the first. Its secret then affects no other message, so
+   ring-LWE makes `A` uniform. A `Product` is replaced likewise, with its own digests or OTs.
+3. The digests, whose secrets then affect no other message, so ring-LWE hides `B_i` or `W_i`.
+4. `F`, which `B_i` pads. Output shares go only to the client.
