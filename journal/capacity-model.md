@@ -121,3 +121,20 @@ error of the second row.
 On separate 4-core Zen 5 machines with 0.2.0 and without dealers,
 with `--core-speed 1.3`, the CPU time was within 10%. Their cores also carried
 network tunnels, which took a quarter of them: leave such cores out of `--server-cores`.
+
+## Details as of 0.4.0
+
+Flights, bytes and OTs are exact. CPU time is linear in those and the multiplications, with constants for an AMD Zen 3,
+which `--core-speed` scales. For a Zen 5, give `--core-speed 1.3 --instruction-set avx512`. An OT's time, `--ot-ns`,
+follows the instruction set, the LPN table and the L3 cache instead. Its defaults are for a host with busy cores. Leave
+out of `--server-cores` any cores that other work takes, such as network tunnels.
+A pair is modelled as two M/D/1 queues, loaded to at most 85%, or 90% without dealers. Links carry payload for 90% of
+the time, and a flight that loses a packet costs 1.25 round trips more. The model ignores differences between machines,
+a session's first scan, and scans that arrive together.
+
+So [measure the fleet](../docs/guides/measuring.md) before you rely on a plan. `scripts/bench pair/check_plan.py` compares it
+with a local pair, which shows a machine's `--ot-ns` and, with `--dealers 2`, its `--core-speed`. In
+[such runs](capacity-model.md#both-modes), bytes were within 1% and idle latencies within 17%, but one
+model's CPU time and p99 were predicted 30% too low. The rate for `scans_per_weight_mask = 1` was far too high.
+On a [Zen 5 without dealers](capacity-figures.md#the-other-configurations-on-zen-5), the predicted
+capacity was 5 to 12% too low where the link limits it, and 20 to 23% too low where the cores do.

@@ -40,3 +40,8 @@ elements. But a wider one would give scores that the float model itself does not
 
 An outlier that stays in range can be more sensitive than the drawn score shows. With the multiple 1.5 and less precise tables, one of 73 validation scans
 missed with 0.016. That compilation was refused, but the miss rate of such scans rests on few samples.
+
+## Details as of 0.4.0
+
+For a network that amplifies noise, such as EfficientNet, the ranges leave
+  out the most extreme copies. Of over 512 images, the compiler takes a sample and the 128 that exceed it most.
