@@ -25,3 +25,9 @@ was cut off during an activation, until a poll reaches a current server.
 
 The sequence number in an answer was later replaced by the vendor's signed records, which a gateway also stores. See
 [Owners](model-owners.md).
+
+## Details as of 0.4.0
+
+A gateway stores the records, and carries none to another cluster. It tells clusters apart by `cluster_id`, or else by
+the first eight leaders' addresses. If it cannot tell, it refuses the affected scans until one server has the record or
+a majority has answered without it.

@@ -101,3 +101,14 @@ is_inside   = is_in_range ^ (is_at_limit & low_carry)                           
 The bit stays XOR-shared. With a dealer, `is_at_limit` is opened like the other bits, and the products are dealt.
 Without one, the products travel in the selection's flights, most on its OTs, and each under a pad bit of its own.
 The adder has the exact bits already.
+
+## Details as of 0.4.0
+
+Only the client learns whether a scan is out of range:
+
+1. Each such gate also gives XOR shares of that condition for each element, in no further flight.
+2. Each server adds `key_j * block_j` over the 64-bit blocks of its shares, in GF(2^64). The keys derive from the
+   bundle's id and a secret of the session.
+3. Both add the same fresh mask, and send the sum with their output share.
+
+The two sums are equal if no bit is set. Otherwise their difference is uniform, and 0 with probability 2^-64.

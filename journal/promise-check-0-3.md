@@ -1,7 +1,8 @@
 # Checking the promises of 0.3.0
 
-A model that wrote none of the product listed the promises of the brief and the manual, recorded clients under load while nodes
-failed, and checked each record. The binary was a build of the main branch shortly before the release, near 0c8763a1.
+A model that wrote none of the product listed the promises of the requirements and the manual, recorded clients under
+load while nodes failed, and checked each record. The binary was a build of the main branch shortly before the release,
+near 0c8763a1.
 
 **No result was wrong, no confirmed scan was lost and no bundle served twice. ResNet-18 missed the recovery limit of 10 s.**
 

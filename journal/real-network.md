@@ -186,3 +186,15 @@ repeat it. The wait was 1.2 and 0.5 s in that build's other runs, and 0.7, 7.7 a
 - With a weight mask per scan, a pair sent 89 MB/s through the shaper, two thirds of it masks. Without dealers, our 8 cores for a whole
   cluster were 89% busy at 1.45 scans/s, so we did not see generation fill the link. Sending 3 to 4 ms ahead gave 1.56, in one run.
 - A burst of losses, a path that reorders packets and real packets at 10 Gbit/s were not measured.
+
+## Details as of 0.4.0
+
+`transport/striped_sender.h` counters that without any kernel setting, and the
+[journal](real-network.md) has each mechanism's gain.
+
+| Mechanism | Reason |
+|---|---|
+| Many Reno connections, each given only what its window sends at once | A loss shrinks one window of many, and no frame waits in the kernel |
+| One pacer, with frames of 0.5 ms, which slows down after repeated losses of 3% or behind a long queue, and recovers within 20 s | A burst would overflow a short queue, and an urgent message can overtake a large one |
+| An empty message after each burst, and keep-alives for 3 s | TCP is slow to notice a lost last packet, and Linux shrinks an idle window |
+| From about 0.05% loss, a parity frame per 12 frames and per flight | The receiver restores a lost frame without a round trip |

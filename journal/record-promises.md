@@ -1,13 +1,13 @@
 # The promises that the record checker cites
 
-A model that wrote none of the code listed the promises of the brief and of the manual of 0.3.0, and gave each an id. These are the ones that
+A model that wrote none of the code listed the promises of the requirements and of the manual of 0.3.0, and gave each an id. These are the ones that
 the [record checker](record-checker.md) prints with a violation. Where the manual has changed since, the checker follows the manual.
 
-- **B1** Every returned result is bit-identical to a sequential, non-pipelined evaluation of the same input under the same model version. (brief)
-- **B2** No triple is ever used twice, including across crashes and restarts. A triple is consumed once either server has durably recorded it. (brief)
-- **B3** An accepted request returns its correct result or an explicit failure. It is never silently lost, or answered with another request's result. (brief)
-- **B4** Each request is bound at admission to exactly one model version, and never mixes weights from two. (brief)
-- **B5** When a partner server or the triple supply is unavailable, new requests are delayed or refused, not computed insecurely. (brief)
+- **B1** Every returned result is bit-identical to a sequential, non-pipelined evaluation of the same input under the same model version. (requirements)
+- **B2** No triple is ever used twice, including across crashes and restarts. A triple is consumed once either server has durably recorded it. (requirements)
+- **B3** An accepted request returns its correct result or an explicit failure. It is never silently lost, or answered with another request's result. (requirements)
+- **B4** Each request is bound at admission to exactly one model version, and never mixes weights from two. (requirements)
+- **B5** When a partner server or the triple supply is unavailable, new requests are delayed or refused, not computed insecurely. (requirements)
 - **C1** Each result equals `twinfer reference` bit for bit, with and without dealers, for any mask, schedule, CPU or `[link]`. Stated limit: a well-formed wrong share, unchecked faulty memory, or a wrong triple (below 2^-48 per ResNet-18 scan). (docs/internals/reliability.md, docs/internals/protocol.md, docs/internals/security.md)
 - **C2** Each attempt and request gets exactly one final answer. Stated limit: without failover, a silent server can cost 10 s; only gateways keep requests across a crash. (docs/internals/reliability.md)
 - **C3** An attempt, its bundle and its mask have one version, also during an activation. Stated limit: a client that reaches only stale servers uses the replaced version until it reaches another. (docs/internals/reliability.md, docs/reference/lifecycle.md)

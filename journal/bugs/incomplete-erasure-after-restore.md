@@ -1,6 +1,6 @@
 # A restore does not repeat the part of an erasure that preceded its error
 
-**Found by.** A tester of the spool (a model) as a lead, and reproduced by the spool's fixer (a model).
+**Found by.** A tester of the spool (a model) as a lead, and reproduced by a developer (a model).
 
 **Symptom.** An erasure deletes a request and then fails. Its repetition succeeds. After a restore, that request is back, with a held report.
 

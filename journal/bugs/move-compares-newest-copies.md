@@ -1,6 +1,6 @@
 # A move missed a corrected copy behind 16 newer images
 
-**Found by.** A tester of the spool (a model) as a lead, and reproduced by its fixer (a model).
+**Found by.** A tester of the spool (a model) as a lead, and reproduced by a developer (a model).
 
 **Symptom.** A device gives all its images one acquisition time. One side of a move had an undelivered report, and the other its correction,
 with new UIDs and mirrored. With 16 later images in the database, both patients got a report.

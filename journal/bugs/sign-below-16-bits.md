@@ -15,6 +15,7 @@ ordinary ones. The ringing puts values just below white beside values just above
 **Cost.** Two passes over about 65,536 pixels for each DICOM file below 16 bits.
 
 **Open.** Values that wrap around only slightly, without an extended sign, resemble that ringing and still get a score.
+A test of their positions, which ringing has only along sharp edges, was not tried.
 
 **Test.** `test_wrong_pixel_representation_below_16_bits_is_refused`, `test_ringing_of_a_white_label_on_black_is_no_wrong_sign` and
 `test_slightly_negative_values_declared_unsigned_are_refused`, whose second case is an expected failure.

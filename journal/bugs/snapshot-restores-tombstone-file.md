@@ -18,7 +18,9 @@ the gateway must serve the request. Only another party could tell the two apart:
   write has the largest size.
 - The servers' usage counters show a rollback only if a scan followed the snapshot, and never what was erased.
 
-A second gateway on another machine already is such a party. The same holds for the request log, which has no copy: it is written for every scan.
+So the restore itself could often be detected, as the witness of 0.2.1 did, and the gateway could then hold its reports
+and say that requests are lost. That was not built, so the issue counts as open. A second gateway on another machine
+already is such a party. The same holds for the request log, which has no copy: it is written for every scan.
 
 **Cost.** A second synced file for each change of the tombstones.
 
