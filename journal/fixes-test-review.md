@@ -75,4 +75,7 @@ and each new limit an argument, with the exceptions below.
 | 11 | That test's faults were narrowed after it had failed. It still depends on the interleaving | It [passed 8 of 8 runs](record-runs.md) at f68ef081. The [journal](record-checker.md#the-test-in-ci) states the change, and the omitted violations are known issues |
 | 12 | Several new known issues have no expected failure | Open |
 
+A second independent reviewer (a model) read the exemption of `check_memory_integrity` in `lattice/constant_time.supp`, and found it sound: that branch goes the same way for every intact key.
+Its wildcard would also hide a new secret-dependent branch in that function.
+
 A machine that stalls for 2 s can now fail the fault checker, and the tests with PostgreSQL, since both lost their excuses.

@@ -50,11 +50,16 @@ def test_no_decoder_outlives_its_file(gateway):
     wait_until(lambda: not decoders <= wait_until(list_all_decoders))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the process with the keys parses association requests")
+class SharedProcessError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SharedProcessError, reason="the process with the keys parses association requests")
 def test_association_has_its_own_process(gateway):
     decoders = list_child_processes(gateway)
     with gateway.open_association():
-        assert list_child_processes(gateway) > decoders
+        if not list_child_processes(gateway) > decoders:
+            raise SharedProcessError
 
 
 def test_overlay_size_and_notes_do_not_depend_on_the_findings(gateway):

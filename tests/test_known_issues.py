@@ -11,8 +11,6 @@ import sys
 import pytest
 from conftest import REPOSITORY
 
-DETERMINISTIC = pytest.mark.xfail(strict=True, raises=AssertionError)
-TIMING_DEPENDENT = pytest.mark.xfail(strict=False)
 FIXED = ()
 
 SCRIPTS = {

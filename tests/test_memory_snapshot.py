@@ -1,7 +1,10 @@
 """A node whose machine was restored from a memory snapshot would repeat its bundles, OT state and nonces."""
 
+import contextlib
+import os
 import signal
 import struct
+import subprocess
 
 import pytest
 from conftest import parse_logits, wait_until
@@ -19,6 +22,22 @@ def write_field(path, offset, value):
     with path.open("r+b") as file:
         file.seek(offset)
         file.write(struct.pack("<Q", value))
+
+
+def test_a_command_reads_the_generation_before_its_first_message(twinfer_binary, tmp_path):
+    """Otherwise it would miss a restore between the drawing of a secret and that message."""
+
+    def has_opened_page():
+        with contextlib.suppress(OSError):  # A FIFO without a reader refuses this.
+            os.close(os.open(page, os.O_WRONLY | os.O_NONBLOCK))
+            return True
+        assert process.poll() is None
+        return False
+
+    os.mkfifo(page := tmp_path / "vmclock")
+    environment = {"LD_PRELOAD": f"{DEFAULT_BINARY.parent}/libvmclock_shim.so", "VMCLOCK_FILE": str(page)}
+    with subprocess.Popen([twinfer_binary, "--version"], env=os.environ | environment) as process:
+        wait_until(has_opened_page, 60)
 
 
 @pytest.mark.parametrize("dealer_count", [0, 1])

@@ -22,6 +22,17 @@ GRAY = np.rint(255 * BRIGHTNESS).astype(np.uint8)
 COLOURS = np.asarray(generate_image(16, 16, "RGB"))
 
 
+class MisjudgedFileError(Exception):
+    pass
+
+
+def check_status(model, path, expected_status):
+    status = model.classify_scan(path)["status"]
+    assert status in ("succeeded", "failed")
+    if status != expected_status:
+        raise MisjudgedFileError(f"the status is {status}, expected {expected_status}")
+
+
 @pytest.fixture(scope="module")
 def model(run_twinfer, tmp_path_factory):
     return IdentityModel(run_twinfer, tmp_path_factory.mktemp("gray"))
@@ -62,13 +73,13 @@ def test_window_and_rescale_of_functional_groups_are_applied(model, write_scan, 
     assert_picture(model, write_scan(samples, 12, **{sequence: [groups]}), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="JPEG has no checksum")
+@pytest.mark.xfail(strict=True, raises=MisjudgedFileError, reason="JPEG has no checksum")
 def test_damaged_but_valid_jpeg_file_is_refused(model, tmp_path):
     Image.fromarray(GRAY).save(path := tmp_path / "scan.jpg")
     contents = bytearray(path.read_bytes())
     contents[contents.index(b"\xff\xdb") + 5] ^= 4  # The quantisation step of each block's mean.
     path.write_bytes(contents)
-    assert model.classify_scan(path)["status"] == "failed"
+    check_status(model, path, "failed")
 
 
 @pytest.mark.parametrize(("minimum", "maximum", "data_type"), [(0, 16383, np.uint16), (-8192, 8191, np.int16)])
@@ -144,13 +155,13 @@ def test_ringing_of_a_white_label_on_black_is_no_wrong_sign(model, write_scan):
     assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
 
 
-RESEMBLES_RINGING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapped values resemble a label")
+RESEMBLES_RINGING = pytest.mark.xfail(strict=True, raises=MisjudgedFileError, reason="the wrapped values resemble a label")
 
 
 @pytest.mark.parametrize("mask", [-1, pytest.param(0xFFF, marks=RESEMBLES_RINGING)])
 def test_slightly_negative_values_declared_unsigned_are_refused(model, write_scan, mask):
     path = write_scan(scale_brightness(-200, 2000, np.int16) & mask, 12, PixelRepresentation=0)
-    assert model.classify_scan(path)["status"] != "succeeded"
+    check_status(model, path, "failed")
 
 
 @pytest.mark.parametrize(("is_rgb", "is_rle"), [(True, False), (False, True), (True, True)])
@@ -196,7 +207,7 @@ def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_s
     assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
 
 
-WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pixels fit both row lengths")
+WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=MisjudgedFileError, reason="the pixels fit both row lengths")
 
 
 @pytest.mark.parametrize("period_count", [3, pytest.param(0, marks=WITHOUT_EVIDENCE)])
@@ -204,7 +215,7 @@ def test_swapped_dimensions_without_visible_row_ends_are_refused(model, write_sc
     rows, columns = np.linspace(0, np.pi, 95), np.linspace(0, period_count * np.pi, 96)
     samples = 3000 * np.outer(np.sin(rows), np.cos(columns)) ** 2 + np.random.default_rng(0).uniform(0, 200, (95, 96))
     assert model.classify_scan(write_scan(samples, 12))["status"] == "succeeded"
-    assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
+    check_status(model, write_scan(samples, 12, Rows=96, Columns=95), "failed")
 
 
 @pytest.mark.parametrize("shape", [(224, 200), (223, 224)])
@@ -218,7 +229,8 @@ def test_diagonal_grid_is_no_swapped_dimensions(model, write_scan, period, contr
     rows, columns = np.indices((210, 211))
     picture = 100 + contrast * np.cos(4 * np.pi * columns / 211)
     samples = np.rint(picture + 30 * np.sin(2 * np.pi * (rows + columns) / period)).astype(np.uint8)
-    assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
+    check_status(model, path := write_scan(samples, 8, **create_window(0, 255)), "succeeded")
+    assert_picture(model, path, samples)
 
 
 def test_tilted_radiographs_have_no_swapped_dimensions(model, write_scan, shared_data):

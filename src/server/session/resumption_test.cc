@@ -113,6 +113,23 @@ TEST_P(ResumptionTest, ScanOfARefusedAttemptDoesNotDependOnItsShares) {
   EXPECT_TRUE(payloads == record_scan_payloads(2));
 }
 
+TEST_P(ResumptionTest, RefusedAttemptHasNoQueueTime) {
+  start_filled_pair();
+  harness_->get_process(Party::kLeader).ledger_disk.set_paused(true);
+  submit_scan();
+  run_for(50ms);
+  set_cut(true);
+  harness_->get_process(Party::kLeader).ledger_disk.set_paused(false);
+  cut_link(6s);
+  run_for(2s);
+  for (const Party party : {Party::kLeader, Party::kFollower}) {
+    const auto families = harness_->get_process(party).metrics.Collect();
+    const auto queue = std::ranges::find(families, "twinfer_queue_seconds", &prometheus::MetricFamily::name);
+    ASSERT_NE(queue, families.end());
+    EXPECT_EQ(queue->metric.at(0).histogram.sample_count, 0);
+  }
+}
+
 TEST_P(ResumptionTest, ShortCutsFailNoAcceptedAttemptAlthoughTheConnectionsStaySilent) {
   start_filled_pair();
   for (Duration delay = 50ms; delay < 200ms; delay += 10ms) {
