@@ -54,7 +54,9 @@ class SharedProcessError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=SharedProcessError, reason="the process with the keys parses association requests")
+@pytest.mark.xfail(
+    strict=True, raises=SharedProcessError, reason="the process with the keys parses association requests"
+)
 def test_association_has_its_own_process(gateway):
     decoders = list_child_processes(gateway)
     with gateway.open_association():

@@ -155,7 +155,9 @@ def test_ringing_of_a_white_label_on_black_is_no_wrong_sign(model, write_scan):
     assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
 
 
-RESEMBLES_RINGING = pytest.mark.xfail(strict=True, raises=MisjudgedFileError, reason="the wrapped values resemble a label")
+RESEMBLES_RINGING = pytest.mark.xfail(
+    strict=True, raises=MisjudgedFileError, reason="the wrapped values resemble a label"
+)
 
 
 @pytest.mark.parametrize("mask", [-1, pytest.param(0xFFF, marks=RESEMBLES_RINGING)])
