@@ -14,6 +14,8 @@ The rules and the 81 planters were moved by a script, which only turned methods 
 | A pending or failed request may have a null version, if a fault may have cut its gateway from all servers at its acceptance. Its version must then have been active between its submission and the first answer with a version. Two new planters | Late binding is newer than the testers' checker, which reported each null as a change of version. Any other request keeps the former interval, which ends at its acceptance |
 | A cancelled request may be pending again, if a client saw it succeed before the cancellation and a restore has undone that success | The manual keeps that outcome, by evaluating it again. Seed 331 reported it. Its reports must still stay cancelled |
 | A V2 request that "had failed before a restore" may have reached its timeout of 20 s | The rule knew only `live_timeout_s`. In seed 337, the client had seen that timeout |
+| A message may state the priority of an uncorrected result of its order that the receiver has not stored, if a fault of a gateway or its database lies between that result and the message. One new planter | [No gateway can tell](bugs/lost-acknowledgement-omits-stat.md) a crash before the write from one after the acknowledgement, and the lower bound demands the priority after the second. The manual says when a message must state `S`, and excludes neither |
+| A document without Algorithm Version has the version null | The failure report of a request without a version names none. It must still equal the request's |
 | A successful answer without `is_out_of_range` is a violation | It was not compared with the reference |
 | A failed drain and a slow one have separate titles | Only the second is a time target |
 | Retries have their own random generator, and bursts follow the run's clock | The seed now fixes the stories. It gives other stories than in the testers' version |

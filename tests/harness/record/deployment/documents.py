@@ -57,7 +57,7 @@ def describe_instance(contents: bytes) -> Json:
             "listed_uids": list_referenced_uids(dataset.CurrentRequestedProcedureEvidenceSequence),
         }
     if dataset.Modality == "SR":
-        entry |= collect_content(dataset, {}) | {
+        entry |= collect_content(dataset, {"version": None}) | {
             "type": "report",
             "predecessor_uids": list_referenced_uids(dataset.get("PredecessorDocumentsSequence", [])),
         }
@@ -72,6 +72,7 @@ def describe_instance(contents: bytes) -> Json:
 def describe_message(text: str) -> Json:
     entry: Json = {
         "type": "message",
+        "version": None,
         "scores": {},
         "findings": {},
         "supersedes": [],

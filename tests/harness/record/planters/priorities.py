@@ -3,6 +3,7 @@
 from harness.json_lines import Json
 from harness.record.checker.history import History
 from harness.record.planters.registry import find_document, is_plain_study, register_planter
+from harness.record.rules.priorities import COMMIT_FAULT_PATTERN
 
 
 def set_priority(message: Json, code: str) -> None:
@@ -87,6 +88,27 @@ def repeat_corrected_priority(history: History) -> None:
         ),
         "S",
     )
+
+
+@register_planter("a message states a priority that no uncorrected result has")
+def repeat_refused_priority(history: History) -> None:
+    """No fault can have lost the outcome of the STAT message that the receiver now has not stored."""
+    repetition = find_document(
+        history,
+        "message",
+        lambda item: (
+            item["priority"] == "S"
+            and item["model"] == "lung"
+            and is_plain_study(history, item)
+            and not history.list_faults(
+                history.stories[history.requests[item["request_id"]]["story"]][0]["start_s"],
+                item["time_s"],
+                COMMIT_FAULT_PATTERN,
+            )
+        ),
+    )
+    for document in history.documents[repetition["study"]]:
+        document["is_stored"] &= document["type"] != "message" or document["model"] != "chest"
 
 
 @register_planter("two messages of a study are unacknowledged at once")

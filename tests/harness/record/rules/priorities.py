@@ -3,12 +3,21 @@
 import itertools
 
 from harness.json_lines import Json
-from harness.record.checker.expectations import WORKLIST_CODES, compute_priority, get_image_key, is_eligible
+from harness.record.checker.expectations import (
+    WORKLIST_CODES,
+    compute_findings,
+    compute_priority,
+    get_image_key,
+    is_eligible,
+)
 from harness.record.checker.history import History, Request
 from harness.record.checker.limits import CLOCK_TOLERANCE_S, EXCHANGE_DELAY_S, RECOVERY_LIMIT_S
 from harness.record.checker.pacs_states import list_pacs_states, may_be_wrong
+from harness.record.deployment.models import SITE_FINDINGS
 
 HL7_TYPES = ("message", "retraction")
+# The faults that can end a transmission without a stored outcome.
+COMMIT_FAULT_PATTERN = "_gateways?$|gateway_(database|spool)|promote|primary|standby|replication"
 
 
 def is_acknowledged(history: History, message: Json, end_s: float) -> bool:
@@ -66,6 +75,40 @@ def describe_correction(history: History, request: Request, start_s: float, end_
             for entry in history.list_transmissions(request["id"], "hl7", "deliver_report")
         )
     return may_be_corrected, is_corrected and not history.is_restored(request["story"], request["accepted_s"], end_s)
+
+
+def compute_interrupted_priority(history: History, message: Json, start_s: float) -> int:
+    """The highest one of the order's uncorrected results whose transmission a fault may have left without an outcome.
+
+    The spool is then the same whether the receiver has acknowledged that message or has never got it.
+    """
+    own_request, priorities = history.requests[message["request_id"]], [0]
+    for request in history.story_requests[own_request["story"]]:
+        if (
+            request is own_request
+            or request.get("patient_id") != message["patient"]
+            or request["model"] not in SITE_FINDINGS
+            or request.get("status") == "failed"
+            or not request["version"]
+            or own_request in history.list_successors(request)
+        ):
+            continue
+        ready_s = request["accepted_s"] if request["is_restored"] else request.get("end_s", request["accepted_s"])
+        states = list_pacs_states(
+            history, message["study"], request["sop_instance_uid"], request["accepted_s"], message["arrival_s"]
+        )
+        if (
+            ready_s < message["arrival_s"]
+            and history.list_faults(ready_s, message["arrival_s"], COMMIT_FAULT_PATTERN)
+            and message["accession"] in {state["accession"] for state in states if state}
+            and not describe_correction(history, request, start_s - EXCHANGE_DELAY_S, message["arrival_s"])[1]
+        ):
+            priorities += [
+                compute_priority(request["model"], compute_findings(request["model"], scores))
+                for seed in request["seeds"]
+                if (scores := history.references[request["version"]][seed]["scores"])
+            ]
+    return max(priorities)
 
 
 def check_message_order(history: History, messages: list[Json]) -> None:
@@ -149,7 +192,7 @@ def check_priorities(history: History) -> None:
                     source["time_s"] - 2,
                     message["time_s"],
                 )
-            elif stated > upper_bound:
+            elif stated > upper_bound and stated > compute_interrupted_priority(history, message, start_s):
                 history.add_violation(
                     "L4",
                     "a message states a priority that no uncorrected result has",
