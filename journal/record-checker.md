@@ -79,8 +79,8 @@ the overlay endpoint, a flood, a poll at every gateway, and a resend of every sc
 ## The test in CI
 
 `tests/test_record_check.py` runs seed 2 for 25 s, on SQLite with dealers, and plants the violations of 38 titles whose planters need no particular interleaving.
-It applies every rule except ten time targets, which it lists. Two rules whose bugs are open (an omitted priority and a late retraction) are in a separate
-expected failure. That is not strict, because no run of this seed has met them yet, and it would also accept another cause of those two violations.
+It applies every rule except ten time targets, which it lists. One rule with a [limit](bugs/late-retraction.md) is in a separate
+expected failure. That is not strict, because no run of this seed has met it yet, and it would also accept another cause of that violation.
 
 Its faults are kills, pauses and drains of single nodes, a cut within a pair, and a PACS or HL7 receiver that is down or aborts. The first candidate drew from all faults, and
 failed in 2 of 3 runs: a pair that loses both disks at once loses its last second of attempt counts. That rule is unchanged, and the benchmark reports it.

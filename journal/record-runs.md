@@ -8,16 +8,16 @@ No result differed from the reference, no confirmed request was lost, and no bun
 |---|---|---|
 | Merge | A report under a former patient got neither a note nor an alert | Fixed in 719cacdf |
 | Late image | A message omitted the STAT or ASAP of an image that reached the PACS late | Fixed in 719cacdf |
-| Unbound failure | A request that failed before its binding showed the replaced version | Fixed in f04ac021, except in its failure report |
+| Unbound failure | A request that failed before its binding showed the replaced version | Fixed in f04ac021, and [its failure report](bugs/failure-report-names-former-version.md) later |
 | Ledger restore | Restored ledger records ended a healthy session 4.6 s after its start, and failed accepted attempts | Fixed in 0f41cff1 |
 | Copy after cancel | A delivered report was sent again after its cancellation and a restore | Fixed in 3caaf54f |
-| Unsent W | After a restore, a result that had never left was retracted | Fixed in 719cacdf for ended reports. It remains for held ones |
-| Lost acknowledgement | A disk or database fault lost the acknowledgement of a STAT or ASAP message, and later messages omitted that priority | [Known issue](../docs/known_issues.md), narrowed after these runs |
+| Unsent W | After a restore, a result that had never left was retracted | Fixed for ended reports. It [remains for held ones](bugs/unsent-result-is-retracted.md) |
+| Lost acknowledgement | A disk or database fault lost the acknowledgement of a STAT or ASAP message, and later messages omitted that priority | [Fixed](bugs/lost-acknowledgement-omits-stat.md) |
 | Attempts | A pair lost both disks, and `usage` lacked its last second of attempts | A stated limit |
-| Late W | A retraction followed the correction's message, which was in flight when the image became ineligible, and was retracted next | Known issue |
-| No alert | A viewer's copy got its note, but no `copy_orphaned`, after two unsent corrections and an exclusion | Known issue |
+| Late W | A retraction followed the correction's message, which was in flight when the image became ineligible, and was retracted next | [Fixed](bugs/late-retraction.md), except after a crash |
+| No alert | A viewer's copy got its note, but no `copy_orphaned`, after two unsent corrections and an exclusion | [Fixed](bugs/held-correction-delays-retraction.md) |
 | Slow answer | An erasure took over 21 s, or another request over 11 s | Known issue. Seen under overload, and not examined further |
-| Held successor | A wrong HL7 result's retraction waited to the end behind its correction's held report, without an alert. A restore had preceded it | Known issue, without a test. No fix was tried |
+| Held successor | A wrong HL7 result's retraction waited to the end behind its correction's held report, without an alert. A restore had preceded it | [Alerted, and narrowed](bugs/held-correction-delays-retraction.md) |
 | Memory | Servers peaked at 58 MiB with a limit of 2, for which the manual advises 52.7 | Known issue |
 | Refused order | A result was retracted and alerted after a correction to another order that was refused as erased | Probably right: the rule expects a successor, and is unchanged |
 

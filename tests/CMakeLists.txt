@@ -25,6 +25,9 @@ twinfer_add_expected_failure(gateway_test AScanLateInACutGetsAnActiveVersionWith
                              "models_.1..version->id")
 twinfer_add_expected_failure(gateway_test HearsTheFirstRefusalOfASerialReceiverThatDiscardsIt
                              "take_late_refusals")
+twinfer_add_expected_failure(gateway_test RestoreRetractsNoMessageThatANoteHasHeldSinceTheBackup "list_retractions")
+twinfer_add_expected_failure(gateway_test RetractionAwaitsNoUnsentCorrectionOfTheBackup "can_start_retraction")
+twinfer_add_expected_failure(gateway_test RetractionFollowsNoMessageWhoseAcknowledgementIsLost "can_start_retraction")
 twinfer_add_expected_failure(model_store_test ActiveVersionThatDoesNotFitIsDeletedAfterAFurtherRestart
                              "next_catalog.get_versions")
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault

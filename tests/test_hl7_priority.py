@@ -23,7 +23,7 @@ from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_ga
 from pydicom import Dataset, uid
 from small_models import compile_linear_model
 from spool_operations import SKIPPED, end_restore, refuse_all_reports, send_scan
-from test_gateway_corrections import create_note, run_command
+from test_gateway_corrections import create_note, run_command, send_note
 from test_gateway_resends import change_scan
 from test_hl7 import LABEL, list_settings, model, wait_for_status
 from test_orthanc_corrections import Site as OrthancSite
@@ -433,6 +433,27 @@ def test_result_is_retracted_once_its_refused_correction_is_dropped(private_site
     path = f"/v1/reports/{site.find_request(positive)['request_id']}/drop"
     assert site.gateway.send_request(path, method="POST").status == 200
     check_retraction(site, original)
+
+
+@pytest.mark.parametrize("end", ["hold", "exclusion"])
+def test_result_gets_an_alert_once_its_correction_will_not_replace_it(private_site, end):
+    site = private_site
+    site.gateway.pacs.allow_retrieval()
+    site.index.obeys_rejection_notes = True
+    request_id = site.find_request(positive := site.send_first_image())["request_id"]
+    site.receiver.create_response = lambda message: format_acknowledgement(get_control_id(message), "AE")
+    for seed in range(2):
+        site.gateway.store_scans([correction := change_scan(positive, PixelData=create_scan(1000 + seed).PixelData)])
+
+    def get_recheck():
+        return run_command(site.gateway, "find", request_id=request_id)[0].get("recheck", {})
+
+    wait_until(lambda: get_recheck().get("rejected_instance_uids") and get_recheck()["alert"] is None, 120)
+    if end == "hold":
+        send_note(site.gateway, positive, "113037", [uid.generate_uid()])
+    else:
+        assert send_scan(site.gateway, change_scan(correction, BodyPartExamined="KNEE")) == SKIPPED
+    wait_until(lambda: get_recheck()["alert"] == "copy_orphaned", 120)
 
 
 def test_erasure_keeps_a_request_until_its_retraction_is_acknowledged(site):

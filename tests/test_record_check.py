@@ -35,8 +35,8 @@ TIME_TARGET_TITLES = {
     "a vendor's command fails without a fault",
     "an accepted attempt fails without a fault that ends its session",
 }
-# Open bugs of docs/known_issues.md, which only some interleavings show.
-KNOWN_ISSUE_TITLES = {"a message omits an acknowledged priority", "a retraction follows its correction's message"}
+# A limit of docs/known_issues.md, which only some interleavings show.
+KNOWN_ISSUE_TITLES = {"a retraction follows its correction's message"}
 # Each has a planter that applies to any interleaving of the seed's stories.
 PLANTED_TITLES = [
     "`audit` fails after the last fault",
@@ -112,9 +112,9 @@ def test_a_record_under_faults_keeps_the_promises(history):
 @pytest.mark.xfail(
     raises=KnownIssueError,
     strict=False,
-    reason="a lost HL7 acknowledgement omits a priority, and a correction in flight gets a late retraction",
+    reason="a crash can lose the acknowledgement of a correction whose report then ends",
 )
-def test_a_record_has_no_omitted_priority_or_late_retraction(history):
+def test_a_record_has_no_late_retraction(history):
     if violations := [violation for violation in history.violations if violation["title"] in KNOWN_ISSUE_TITLES]:
         raise KnownIssueError(violations)
 

@@ -13,4 +13,4 @@ withhold the study's others. They then still omit its priority.
 
 **Cost.** Such a message waits for the repetition. A STAT message never does.
 
-**Test.** `MessageFollowsTheRepetitionOfAnInterruptedOneWithAHigherPriority`.
+**Replaced.** The wait starved messages, and gave way to a [stored intent](lost-acknowledgement-omits-stat.md).

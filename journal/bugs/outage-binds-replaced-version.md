@@ -18,7 +18,7 @@ or if the name is unavailable in the last 30 s of its timeout. So no change of t
 
 **Left.** A request keeps the replaced version if the interfaces differ, with a warning in the log.
 
-**Cost.** Programs must accept a null `model_version` in a request that is pending, or that failed before its binding. A tester (a model) had found the replaced version in the latter. Only its failure report, which needs a version, still has that one. An unbound request takes one more transaction, and may get a version that was activated after its acceptance.
+**Cost.** Programs must accept a null `model_version` in a request that is pending, or that failed before its binding. A tester (a model) had found the replaced version in the latter. Its [failure report](failure-report-names-former-version.md) names none either. An unbound request takes one more transaction, and may get a version that was activated after its acceptance.
 
 **Test.** `test_a_scan_of_an_outage_gets_the_version_that_the_gateway_has_missed`, and in `dispatcher_test.cc` `AScanLateInACutGetsTheVersionOfAConfirmedActivation`. It replaces the resolver's expected failure
 of that name, which demanded a version that no message had carried. The promise checker now accepts a null version until a response names one.

@@ -5,6 +5,7 @@
 #include "gateway/core/input_codec.h"
 #include "gateway/delivery/report_retraction.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
 #include "imaging/dicom/dataset.h"
 
@@ -111,12 +112,12 @@ Result<RecheckState> check_changed_report_uids(RecheckContext& context, const Re
 }
 
 // The other destinations answer no query and may ignore a retraction, and a RIS may have merged the two patients
-// itself, so a person decides. `is_replaced`: a successor with the same patient has given them the right result.
+// itself, so a person decides. At `replaced_destinations`, a successor with the same patient gives the right result.
 RecheckState add_copy_alert(const RecheckContext& context, const RecheckedRequest& request, RecheckState state,
-                            bool is_replaced) {
+                            const std::set<std::string>& replaced_destinations) {
   std::vector<std::string> destinations = list_copy_destinations(request);
   std::erase_if(destinations, [&](const std::string& name) {
-    return is_replaced &&
+    return replaced_destinations.contains(name) &&
            (!context.copy_associations.contains(name) || std::ranges::count(state.noted_destinations(), name) > 0);
   });
   if (state.is_orphaned() && state.alert() == RecheckState::ALERT_NONE && !destinations.empty() &&
@@ -154,7 +155,7 @@ Result<RecheckState> check_order(RecheckContext& context, const RecheckedRequest
                                  const ImageVerdict& verdict) {
   const wire::Delivery* delivery = find_delivery(request.stored, kHl7Destination);
   const bool has_successor = !request.stored.superseding_id().empty();
-  if (delivery == nullptr || (delivery->start_token() == 0 && !request.is_restored)) {
+  if (delivery == nullptr || !may_have_reached_destination(*delivery, request.is_restored)) {
     return state;
   }
   TWINFER_ASSIGN_OR_RETURN(const uint32_t mask, find_former_orders(context, request, verdict));
@@ -226,7 +227,11 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
                    "the model excludes a correction of the image, which the PACS neither confirms nor allows to "
                    "retrieve; if it has that correction, remove the result at each destination");
   }
-  state = add_copy_alert(context, request, state, has_successor && verdict.has_other_pixels);
+  std::set<std::string> replaced_destinations;
+  if (has_successor && verdict.has_other_pixels) {
+    TWINFER_ASSIGN_OR_RETURN(replaced_destinations, list_replaced_destinations(context.database, request.id));
+  }
+  state = add_copy_alert(context, request, state, replaced_destinations);
   return check_order(context, request, state, verdict);
 }
 

@@ -9,6 +9,7 @@ namespace twinfer::gateway {
 struct RecheckContext {
   PacsClient& client;  // Its association for storage is opened if a rejection note needs it.
   ImageVerifier& verifier;
+  SpoolDatabase& database;
   // By name, the other destinations of DICOM instances. Opened and released for each note.
   std::map<std::string, PacsAssociation>& copy_associations;
   WallTime time;

@@ -267,7 +267,8 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request, bool is_erase
   };
   const Duration tolerance = std::min(kMaxAbsenceTolerance, config_.source_pacs.value().recheck_interval);
   RecheckContext context = {
-      *client_, verifier_, copy_associations_, database_.get_time(), is_erased ? Duration() : tolerance, prepare_note};
+      *client_,    verifier_, database_, copy_associations_, database_.get_time(), is_erased ? Duration() : tolerance,
+      prepare_note};
   const Result<wire::RecheckState> result = recheck_report(context, request);
   related_ids = std::move(context.copy_ids);
   if (context.former_order_mask != 0) {

@@ -214,7 +214,9 @@ ObservationWriter start_observations(const RequestRecord& record, const std::str
   ObservationWriter writer;
   writer.add_text({"113014", "DICOM Study", "DCM"}, study_uid);
   writer.add_text({"121112", "Source of Measurement", "DCM"}, image_uid);
-  writer.add_text({"111003", "Algorithm Version", "DCM"}, record.version->id.to_hex());
+  if (!record.is_unbound) {
+    writer.add_text({"111003", "Algorithm Version", "DCM"}, record.version->id.to_hex());
+  }
   writer.add_text({"request", "Request ID", kPrivateCodingScheme}, record.id.to_hex());
   if (priority != WorklistPriority::kStat) {
     writer.add_text({"min-priority", "Minimum Priority of the Study", kPrivateCodingScheme},

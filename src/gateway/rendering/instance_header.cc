@@ -193,7 +193,7 @@ Status write_instance_header(const RequestRecord& record, const DicomAttributes&
   DSRCodedEntryValue(CODE_DCM_ProcessingEquipment).writeSequence(*equipment, DCM_PurposeOfReferenceCodeSequence);
   return put_strings(*equipment, {{DCM_Manufacturer, "twinfer"},
                                   {DCM_ManufacturerModelName, record.version->manifest.name},
-                                  {DCM_SoftwareVersions, record.version->id.to_hex()}});
+                                  {DCM_SoftwareVersions, record.is_unbound ? "" : record.version->id.to_hex()}});
 }
 
 bool has_same_order(const DicomAttributes& source, DcmItem& dataset) {

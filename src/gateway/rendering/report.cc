@@ -17,10 +17,12 @@ using imaging::DicomAttributes;
 using enum DSRTypes::E_RelationshipType;
 
 // TID 1204, TID 1001 and the procedure.
-void write_context(const model::ModelVersion& version, ContentWriter& writer) {
+void write_context(const RequestRecord& record, ContentWriter& writer) {
+  const model::ModelVersion& version = *record.version;
   writer.add_code(CODE_DCM_LanguageOfContentItemAndDescendants, {"en", "RFC5646", "English"}, RT_hasConceptMod);
   writer.add_code(CODE_DCM_ObserverType, CODE_DCM_Device, RT_hasObsContext);
-  writer.add_context_uid(CODE_DCM_DeviceObserverUID, derive_uid("device", version.id.to_hex()));
+  writer.add_context_uid(CODE_DCM_DeviceObserverUID,
+                         derive_uid("device", record.is_unbound ? version.manifest.name : version.id.to_hex()));
   writer.add_text(CODE_DCM_DeviceObserverName, version.manifest.name, RT_hasObsContext);
   if (!version.manifest.vendor.empty()) {
     writer.add_text(CODE_DCM_DeviceObserverManufacturer, version.manifest.vendor, RT_hasObsContext);
@@ -98,11 +100,13 @@ OFCondition write_content(const RequestRecord& record, const ReportSubject& subj
   const model::Manifest& manifest = record.version->manifest;
   const std::string failure = describe_missing_scores(record);
   ContentWriter writer;
-  write_context(*record.version, writer);
+  write_context(record, writer);
   // These items extend TID 1500.
   writer.add_code(CODE_DCM_SummaryOfAnalyses, failure.empty() ? CODE_DCM_Succeeded : CODE_DCM_Failed);
   writer.add_text(CODE_DCM_AlgorithmName, manifest.name);
-  writer.add_text(CODE_DCM_AlgorithmVersion, record.version->id.to_hex());
+  if (!record.is_unbound) {
+    writer.add_text(CODE_DCM_AlgorithmVersion, record.version->id.to_hex());
+  }
   writer.add_text({"request", kPrivateCodingScheme, "Request ID"}, record.id.to_hex());
   writer.add_image(CODE_DCM_SourceOfMeasurement, subject.source);
   if (!manifest.intended_use.empty()) {

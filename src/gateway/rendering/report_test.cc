@@ -3,6 +3,7 @@
 #include <dcmtk/dcmsr/dsrdoc.h>
 #include <gmock/gmock.h>
 
+#include "gateway/rendering/hl7_message.h"
 #include "gateway/rendering/secondary_capture.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/overlay/preview.h"
@@ -56,6 +57,20 @@ TEST_F(ReportTest, UidChangesWithTheRequestButNotWithTheResult) {
   EXPECT_EQ(get_report_value(DCM_SOPInstanceUID), uid);
   ++record_.id.bytes[0];
   EXPECT_NE(get_report_value(DCM_SOPInstanceUID), uid);
+}
+
+TEST_F(ReportTest, FailureOfAnUnboundRequestNamesNoVersion) {
+  record_.state = RequestState::kFailed;
+  version_->id.bytes.fill(0xab);
+  const auto format_outputs = [&] {
+    std::ostringstream header;
+    create_report()->print(header);
+    return std::vector{print_report(), header.str(), build_result_message({}, {}, record_, source_, {}),
+                       build_retraction_message({}, {}, record_, {}, {}, "W", {})};
+  };
+  EXPECT_THAT(format_outputs(), ::testing::Each(HasSubstr(version_->id.to_hex())));
+  record_.is_unbound = true;
+  EXPECT_THAT(format_outputs(), ::testing::Each(::testing::Not(HasSubstr(version_->id.to_hex()))));
 }
 
 TEST_F(ReportTest, UidOfAContextFromTheSecondReleaseChangesWithTheResultButNotWithTheRequest) {

@@ -244,7 +244,9 @@ OverlayContents describe_overlay(const RequestRecord& record, const imaging::Ima
   if (!manifest.vendor.empty()) {
     rows.push_back(create_note("Vendor: " + manifest.vendor));
   }
-  rows.push_back(create_note("Version: " + record.version->id.to_hex()));
+  if (!record.is_unbound) {
+    rows.push_back(create_note("Version: " + record.version->id.to_hex()));
+  }
   if (!manifest.intended_use.empty()) {
     rows.push_back(create_note("Intended use: " + manifest.intended_use));
   }

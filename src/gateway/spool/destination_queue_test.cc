@@ -175,17 +175,44 @@ TEST_F(DestinationQueueTest, MessageRepeatsOnlyAnAcknowledgedPriorityOfItsOrder)
   EXPECT_EQ(send_image(kRoutine, "B"), kRoutine);
 }
 
-TEST_F(DestinationQueueTest, MessageFollowsTheRepetitionOfAnInterruptedOneWithAHigherPriority) {
+TEST_F(DestinationQueueTest, MessageRepeatsThePriorityOfATransmissionWithoutAStoredOutcome) {
   using enum WorklistPriority;
-  add_image();
-  EXPECT_EQ(start_message(claim_message().value(), kStat), kStat);  // The commit of its acknowledgement fails.
-  advance_clock(kStudyLease);
-  const LeasedReport repetition = claim_message().value();
-  add_image();
-  EXPECT_FALSE(start_message(claim_message().value()));
-  EXPECT_EQ(deliver_message(repetition, kStat), kStat);
-  advance_clock(ReportQueue::kMinRetryDelay);
-  EXPECT_EQ(deliver_message(claim_message().value()), kStat);
+  ReportQueue& queue = spool_->get_reports();
+  const std::map<std::string, std::function<Status(const LeasedReport&)>> repetition_ends = {
+      {"running", [](const LeasedReport&) { return Status(); }},
+      {"refused",
+       [&](const LeasedReport& message) {
+         EXPECT_TRUE(start_message(message, kStat));
+         return queue.mark_refused(message, "refused");
+       }},
+      {"deferred", [&](const LeasedReport& message) { return queue.defer_report(message, "absent", kStudyLease); }},
+      {"dropped", [&](const LeasedReport& message) { return queue.drop_report(message.record.id); }}};
+  for (const auto& [study_uid, end_repetition] : repetition_ends) {
+    const RequestId id = add_image(study_uid);
+    EXPECT_EQ(start_message(claim_message().value(), kStat), kStat);  // The commit of its acknowledgement fails.
+    advance_clock(kStudyLease);
+    ASSERT_TRUE(end_repetition(claim_message().value()).is_ok());
+    add_image(study_uid);
+    EXPECT_EQ(deliver_message(claim_message().value()), kStat) << study_uid;
+    ASSERT_TRUE(queue.drop_report(id).is_ok() || study_uid == "dropped");
+  }
+}
+
+TEST_F(DestinationQueueTest, OutcomeOfATransmissionCountsAfterAHoldHasEndedItsLease) {
+  using enum WorklistPriority;
+  ReportQueue& queue = spool_->get_reports();
+  for (const bool is_acknowledged : {false, true}) {
+    const RequestId id = add_image();
+    const LeasedReport message = claim_message().value();
+    ASSERT_TRUE(start_message(message, kStat));
+    hold_report(id);
+    ASSERT_TRUE((is_acknowledged ? queue.mark_delivered(message) : queue.mark_refused(message, "refused")).is_ok());
+    add_image();
+    EXPECT_EQ(deliver_message(claim_message().value()), is_acknowledged ? kStat : kRoutine);
+    ASSERT_TRUE(queue.record_late_refusal(parse_control_id(get_control_id(id)).value(), "refused").is_ok());
+    add_image();
+    EXPECT_EQ(deliver_message(claim_message().value()), kRoutine);
+  }
 }
 
 class Hl7CorrectionTest : public DestinationQueueTest {
@@ -249,6 +276,13 @@ class Hl7CorrectionTest : public DestinationQueueTest {
     return load_request(id).stored.recheck().alert();
   }
 
+  void restore_spool() {
+    run_in_transaction([](Transaction& transaction) { mark_restored(transaction, "a test marks it"); });
+  }
+  bool can_start_retraction() {
+    return start_retraction(spool_->get_database(), list_retractions().at(0), kStudyLease)->has_value();
+  }
+
   size_t retake_count_ = 0;
 };
 
@@ -280,7 +314,7 @@ TEST_F(Hl7CorrectionTest, MessageOfARestoredRequestMayHaveBeenSent) {
   const RequestId restored_id = add_version("1", 1);
   deliver_reports();
   EXPECT_THAT(list_copy_destinations(load_request(restored_id)), ::testing::IsEmpty());
-  run_in_transaction([](Transaction& transaction) { mark_restored(transaction, "a test marks it"); });
+  restore_spool();
   ASSERT_TRUE(spool_->get_reports().drop_report(restored_id).is_ok());
   EXPECT_THAT(list_copy_destinations(load_request(restored_id)), ::testing::ElementsAre("hl7"));
   EXPECT_THAT(list_copy_destinations(load_request(add_version("2", 2))), ::testing::IsEmpty());
@@ -395,6 +429,92 @@ TEST_F(Hl7CorrectionTest, RetractionNeverFollowsTheMessageOfASuccessorInTheSameO
   retract_result(id);
   EXPECT_FALSE(*start_retraction(spool_->get_database(), list_retractions().at(0), kStudyLease));
   EXPECT_THAT(list_retractions(), ::testing::IsEmpty());
+}
+
+TEST_F(Hl7CorrectionTest, RetractionNeverFollowsAMessageWhoseReportHasEndedDuringItsTransmission) {
+  const RequestId id = deliver_version("1", 1);
+  const RequestId correction_id = add_version("1", 2);
+  const LeasedReport message = claim_message().value();
+  ASSERT_TRUE(start_message(message));
+  ASSERT_TRUE(spool_->get_reports().drop_report(correction_id).is_ok());
+  retract_result(id);
+  EXPECT_FALSE(can_start_retraction());
+  ASSERT_TRUE(spool_->get_reports().mark_delivered(message).is_ok());
+  EXPECT_FALSE(can_start_retraction());
+  EXPECT_THAT(list_retractions(), ::testing::IsEmpty());
+
+  const ControlIdSource source = parse_control_id(get_control_id(correction_id)).value();
+  ASSERT_TRUE(spool_->get_reports().record_late_refusal(source, "refused").is_ok());
+  EXPECT_TRUE(can_start_retraction());
+}
+
+TEST_F(Hl7CorrectionTest, RestoreRetractsOnlyAMessageThatHadNotEndedInTheBackup) {
+  const RequestId superseded_id = add_version("1", 1);
+  const RequestId dropped_id = add_version("2", 1);
+  const RequestId undelivered_id = add_version("3", 1);
+  deliver_reports();
+  add_version("1", 2);
+  ASSERT_TRUE(spool_->get_reports().drop_report(dropped_id).is_ok());
+  restore_spool();
+  ASSERT_TRUE(spool_->get_reports().drop_report(undelivered_id).is_ok());
+  restore_spool();
+  for (const RequestId& id : {superseded_id, dropped_id, undelivered_id}) {
+    EXPECT_EQ(list_copy_destinations(load_request(id)).size(), id == undelivered_id ? 1 : 0);
+    retract_result(id);
+  }
+  EXPECT_THAT(list_retractions(), ::testing::ElementsAre(::testing::Field(&DueRetraction::request_id, undelivered_id)));
+}
+
+TEST_F(Hl7CorrectionTest, RetractionAwaitsNoHeldCorrectionThatFollowsTheEndOfARestore) {
+  const RequestId id = deliver_version("1", 1);
+  restore_spool();
+  ASSERT_TRUE(spool_->get_reports().release_all_holds().is_ok());
+  const RequestId correction_id = add_version("1", 2);
+  retract_result(id);
+  EXPECT_FALSE(can_start_retraction());
+  hold_report(correction_id);
+  EXPECT_TRUE(can_start_retraction());
+}
+
+TEST_F(Hl7CorrectionTest, RetractionAwaitsAHeldCorrectionThatMayRepeatALostOne) {
+  const RequestId id = deliver_version("1", 1);
+  restore_spool();
+  const RequestId correction_id = add_version("1", 2);
+  EXPECT_THAT(*list_replaced_destinations(spool_->get_database(), id), ::testing::Contains("hl7"));
+  hold_report(correction_id);
+  ASSERT_TRUE(spool_->get_reports().release_all_holds().is_ok());
+  retract_result(id);
+  EXPECT_FALSE(can_start_retraction());
+  EXPECT_THAT(*list_replaced_destinations(spool_->get_database(), id), ::testing::IsEmpty());
+  ASSERT_TRUE(spool_->get_reports().drop_report(correction_id).is_ok());
+  EXPECT_TRUE(can_start_retraction());
+}
+
+TEST_F(Hl7CorrectionTest, DISABLED_RestoreRetractsNoMessageThatANoteHasHeldSinceTheBackup) {
+  const RequestId id = add_version("1", 1);
+  reject_instance("1");
+  restore_spool();
+  retract_result(id);
+  EXPECT_THAT(list_retractions(), ::testing::IsEmpty());
+}
+
+TEST_F(Hl7CorrectionTest, DISABLED_RetractionAwaitsNoUnsentCorrectionOfTheBackup) {
+  const RequestId id = deliver_version("1", 1);
+  hold_report(add_version("1", 2));
+  restore_spool();
+  ASSERT_TRUE(spool_->get_reports().release_all_holds().is_ok());
+  retract_result(id);
+  EXPECT_TRUE(can_start_retraction());
+}
+
+TEST_F(Hl7CorrectionTest, DISABLED_RetractionFollowsNoMessageWhoseAcknowledgementIsLost) {
+  const RequestId id = deliver_version("1", 1);
+  const RequestId correction_id = add_version("1", 2);
+  ASSERT_TRUE(start_message(claim_message().value()));  // The gateway crashes after the acknowledgement.
+  ASSERT_TRUE(spool_->get_reports().drop_report(correction_id).is_ok());
+  advance_clock(kStudyLease);
+  retract_result(id);
+  EXPECT_FALSE(can_start_retraction());
 }
 
 }  // namespace

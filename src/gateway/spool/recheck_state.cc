@@ -58,7 +58,7 @@ bool needs_recheck(const wire::SpooledRequest& stored) {
 std::vector<std::string> list_copy_destinations(const RecheckedRequest& request) {
   std::vector<std::string> destinations;
   for (const wire::Delivery& delivery : request.stored.deliveries()) {
-    if ((delivery.start_token() != 0 || request.is_restored) && delivery.destination() != kPacsDestination) {
+    if (may_have_reached_destination(delivery, request.is_restored) && delivery.destination() != kPacsDestination) {
       destinations.push_back(delivery.destination());
     }
   }

@@ -200,6 +200,17 @@ void make_due(UndeliveredReports& reports) {
   }
 }
 
+// The receiver has the message also if a hold, a correction or a cancellation has ended the lease meanwhile.
+void record_message_outcome(RequestRow& row, uint64_t lease_token, bool is_acknowledged) {
+  wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
+  if (delivery == nullptr) {
+    return;
+  }
+  auto& tokens = *delivery->mutable_unresolved_tokens();
+  tokens.erase(std::remove(tokens.begin(), tokens.end(), lease_token), tokens.end());
+  delivery->set_is_acknowledged(delivery->is_acknowledged() || is_acknowledged);
+}
+
 void record_start(const LeasedReport& report, std::string_view reference, RequestRow& row, wire::Delivery& delivery) {
   row.stored.value().set_report_reference(std::string(reference));
   row.stored->clear_is_image_outdated();  // Its cause has also held the report, so somebody has released that since.
@@ -246,26 +257,34 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
 Result<bool> ReportQueue::change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report,
                                                StudyAccess study_access) {
   const bool uses_study = study_access != StudyAccess::kNone && report.destination == kHl7Destination;
+  const bool ends_message = uses_study && study_access != StudyAccess::kLock;
   const std::vector<std::string> lock_subjects(uses_study ? 1 : 0, get_study_lock_subject(report.study_uid));
   bool has_other_reports = false;
   Result<bool> is_valid = database_.run_concurrent(lock_subjects, [&](Transaction& transaction) -> Result<bool> {
-    if (uses_study && study_access == StudyAccess::kRelease) {
+    if (ends_message) {
       release_study_lease(transaction, report.study_uid, report.lease->token);
     }
     std::optional<RequestRow> row = lock_row(transaction, report.lease->id);
-    if (!row || !row->reports.contains(report.destination)) {
+    if (!row) {
       return false;
     }
+    if (ends_message) {
+      record_message_outcome(*row, report.lease->token, study_access == StudyAccess::kReleaseAcknowledged);
+    }
+    const auto entry = row->reports.find(report.destination);
     has_other_reports = row->reports.size() > 1 && !transaction.is_exclusive();
-    ReportColumns& columns = row->reports.at(report.destination);
-    if (!transaction.is_lease_valid(report.lease, columns.lease_token, columns.due_us)) {
+    if (entry == row->reports.end() ||
+        !transaction.is_lease_valid(report.lease, entry->second.lease_token, entry->second.due_us)) {
+      if (ends_message) {
+        save_row(transaction, *row);
+      }
       return false;
     }
     wire::Delivery* delivery = row->stored ? find_delivery(*row->stored, report.destination) : nullptr;
     if (delivery == nullptr) {
       return make_damage_error(row->id);
     }
-    change_report(transaction, *row, *delivery, columns);
+    change_report(transaction, *row, *delivery, entry->second);
     save_row(transaction, *row);
     return true;
   });
@@ -307,21 +326,15 @@ Result<std::optional<WorklistPriority>> ReportQueue::start_message(const LeasedR
       columns.lease_token = columns.due_us = 0;
       return;
     }
-    const StudyPriorities study = load_study_priorities(transaction, row.get_image(), start.subject);
     const WorklistPriority own_priority = std::max(WorklistPriority(delivery.sent_priority()), start.priority);
-    if (study.interrupted > std::max(own_priority, study.acknowledged)) {  // That message is repeated first.
-      release_study_lease(transaction, report.study_uid, report.lease->token);
-      columns.lease_token = 0;
-      columns.due_us = transaction.get_clock_us() + to_microseconds(kMinRetryDelay);
-      return;
-    }
     record_start(report, start.reference, row, delivery);
     delivery.clear_retraction_mask();  // The PACS has confirmed the image since.
     delivery.clear_former_order_mask();
     record_sent_subject(start.subject, delivery);
     store_site_findings(start.findings, row.stored.value());
     delivery.set_sent_priority(uint32_t(own_priority));
-    priority = std::max(own_priority, study.acknowledged);
+    delivery.add_unresolved_tokens(report.lease->token);
+    priority = std::max(own_priority, load_study_priority(transaction, row.get_image(), start.subject));
   };
   TWINFER_RETURN_IF_ERROR(change_leased_report(report, start_transmission, StudyAccess::kLock));
   return priority;
@@ -336,9 +349,13 @@ Status ReportQueue::record_late_refusal(const ControlIdSource& source, const std
       wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
       if (source.subject_index) {
         queue_retraction(transaction, row, 1U << *source.subject_index);
-      } else if (delivery != nullptr && delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
-        delivery->set_outcome(wire::REPORT_OUTCOME_DROPPED);
-        delivery->set_drop_cause(cause);
+      } else if (delivery != nullptr && has_acknowledgement(*delivery)) {
+        if (delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
+          delivery->set_outcome(wire::REPORT_OUTCOME_DROPPED);
+          delivery->set_drop_cause(cause);
+        }
+        delivery->clear_is_acknowledged();
+        delivery->clear_unresolved_tokens();
         const auto& sent_ids = row.stored.value().sent_predecessor_ids();
         predecessor_ids.insert(sent_ids.begin(), sent_ids.end());
       }
@@ -353,7 +370,7 @@ Status ReportQueue::mark_delivered(const LeasedReport& report) {
   const auto record_delivery = [&](Transaction& transaction, RequestRow& row, wire::Delivery&, ReportColumns&) {
     end_delivery(transaction, row, report.destination, ReportState::kDelivered);
   };
-  return end_attempt(report, "", record_delivery, StudyAccess::kRelease);
+  return end_attempt(report, "", record_delivery, StudyAccess::kReleaseAcknowledged);
 }
 
 Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view cause) {
@@ -361,7 +378,7 @@ Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view ca
     record_refusals(transaction, columns, columns.refusal_count + 1, cause);
     apply_retry_command(transaction, report, columns);
   };
-  return end_attempt(report, "", record_refusal, StudyAccess::kRelease);
+  return end_attempt(report, "", record_refusal, StudyAccess::kReleaseRefused);
 }
 
 Status ReportQueue::defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay,
@@ -559,8 +576,12 @@ Result<size_t> ReportQueue::release_all_holds(HoldCause max_cause) {
   bool has_more = false;
   do {
     TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
-      transaction.get_mutable_state().clear_is_restore_open();
-      transaction.get_mutable_state().clear_is_replay_expected();
+      wire::SpoolState& state = transaction.get_mutable_state();
+      if (state.is_restore_open() || state.is_replay_expected()) {
+        state.set_restore_end_event_count(state.event_count());
+      }
+      state.clear_is_restore_open();
+      state.clear_is_replay_expected();
       ids = list_report_ids(transaction, fmt::format("hold_cause <= {}", int(max_cause)), ids.empty() ? "" : ids.back(),
                             kReleaseBatchSize);
       const size_t batch_size = select_first_batch(transaction, ids).size();

@@ -31,13 +31,13 @@ struct LeasedReport {
   uint32_t refusal_count = 0;
   // What start_delivery() stored for the latest superseded reports that may have reached the PACS.
   std::vector<std::string> predecessor_references;
-  std::string preview;              // The scan's pixels for the overlay. Empty if the report has none.
-  bool is_report_stored = false;    // Only the overlay remains. start_delivery() stores this for a retry.
-  bool is_retry = false;            // It was refused or deferred.
-  bool skips_query = false;         // See release_hold().
-  ModelFindings site_findings;      // At the request's acceptance.
-  bool is_preview_reduced = false;  // See spool_shares.h.
-  uint64_t due_us = 0;              // Before the lease.
+  std::string preview;               // The scan's pixels for the overlay. Empty if the report has none.
+  bool is_report_stored = false;     // Only the overlay remains. start_delivery() stores this for a retry.
+  bool is_retry = false;             // It was refused or deferred.
+  bool skips_query = false;          // See release_hold().
+  ModelFindings site_findings;       // At the request's acceptance.
+  bool is_preview_reduced = false;   // See spool_shares.h.
+  uint64_t due_us = 0;               // Before the lease.
   uint64_t retry_command_count = 0;  // The spool's, at the start of the lease.
 };
 
@@ -97,8 +97,8 @@ class ReportQueue {
   // image gets another. A retraction is queued again. Does nothing for an unknown request.
   Status record_late_refusal(const ControlIdSource& source, const std::string& cause);
 
-  // Each of these ends the lease, and does nothing if it has already ended. Only the first two also end the study's
-  // lease, since the receiver may otherwise still process the message.
+  // Each of these ends the lease, and leaves the report if it has already ended. Only the first two also end the
+  // study's lease, since the receiver may otherwise still process the message.
   // The last report of a request erases the delivery context, and the last one with an overlay the preview.
   Status mark_delivered(const LeasedReport& report);
   // The PACS refused this report or did not answer it. `cause` holds no patient identifier.
@@ -145,9 +145,10 @@ class ReportQueue {
  private:
   using LeasedReportChange = std::function<void(Transaction&, RequestRow&, wire::Delivery&, ReportColumns&)>;
 
-  enum class StudyAccess : uint8_t { kNone, kLock, kRelease };  // To the study's lease, for an HL7 message.
+  // To the study's lease, for an HL7 message.
+  enum class StudyAccess : uint8_t { kNone, kLock, kReleaseAcknowledged, kReleaseRefused };
 
-  // Returns whether the lease was valid, and otherwise changes nothing of the request.
+  // Returns whether the lease was valid, and otherwise stores only the outcome of an HL7 message's transmission.
   Result<bool> change_leased_report(const LeasedReport& report, const LeasedReportChange& change_report,
                                     StudyAccess study_access = StudyAccess::kNone);
   // Also stores `outage` in wire::SpoolState::report_outages.

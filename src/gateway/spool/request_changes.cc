@@ -34,6 +34,7 @@ void record_report_end(Transaction& transaction, RequestRow& row, const std::str
   const auto outcome = wire::ReportOutcome(int(state) - int(ReportState::kNotRequested));
   const auto refusal_count = uint32_t(row.reports.at(destination).refusal_count);
   if (wire::Delivery* delivery = find_delivery(stored, destination)) {
+    delivery->set_has_ended_unsent(!may_have_reached_destination(*delivery, may_lack_transmissions(transaction, row)));
     delivery->set_outcome(outcome);
     delivery->set_end_time_us(transaction.get_state().database_time_us());
     delivery->set_refusal_count(refusal_count);
@@ -192,6 +193,15 @@ void apply_tombstone(Transaction& transaction, RequestRow& row, const wire::Tomb
   }
 }
 
+// A spool that lacks a tombstone is a restored one, although that may not be declared yet.
+void forget_unsent_ends(RequestRow& row) {
+  for (const auto& [destination, report] : row.saved.reports) {
+    if (wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, destination) : nullptr) {
+      delivery->clear_has_ended_unsent();
+    }
+  }
+}
+
 void apply_action(Transaction& transaction, const Event& event, const Action& action, RequestRow& row,
                   RequestContents* submitted) {
   using enum ActionKind;
@@ -204,6 +214,9 @@ void apply_action(Transaction& transaction, const Event& event, const Action& ac
     apply_refusal(transaction, row, *refusal, action.kind == kWithdraw);
   } else if (const auto* tombstone = std::get_if<TombstoneEvent>(&event)) {
     apply_tombstone(transaction, row, tombstone->tombstone, action.kind);
+    if (!tombstone->is_final) {
+      forget_unsent_ends(row);
+    }
   }
   switch (action.kind) {
     case kConfirm:
@@ -351,6 +364,10 @@ bool may_lack_transmissions(Transaction& transaction, const RequestRow& row) {
   // A report that has ended since the restore has got its reference then.
   return row.event_number <= transaction.get_state().uncertain_event_count() &&
          (!row.reports.empty() || !row.stored || !row.stored->report_reference().empty());
+}
+
+bool may_have_reached_destination(const wire::Delivery& delivery, bool is_restored) {
+  return delivery.start_token() != 0 || (is_restored && !delivery.has_ended_unsent());
 }
 
 std::string find_report_reference(Transaction& transaction, const RequestRow& row) {

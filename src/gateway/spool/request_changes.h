@@ -29,6 +29,8 @@ void mark_rejected_images(Transaction& transaction, const wire::Exclusion& note,
 
 // Whether a restore may have lost the record of a transmission of the request's report.
 bool may_lack_transmissions(Transaction& transaction, const RequestRow& row);
+// `is_restored` is the result of may_lack_transmissions() for the delivery's request.
+bool may_have_reached_destination(const wire::Delivery& delivery, bool is_restored);
 // The request's `report_reference`, or that of an undelivered report which may have been sent after a restored backup.
 std::string find_report_reference(Transaction& transaction, const RequestRow& row);
 // The record with that reference, and without anything of its result. Empty if it is damaged.

@@ -51,33 +51,57 @@ void queue_order_retraction(Transaction& transaction, RequestRow& row, uint32_t 
   }
 }
 
-// The delivered or undelivered messages of the successors, if a receiver may file them in place of the one with
+// The undamaged ones, in their order.
+std::vector<RequestRow> load_successors(Transaction& transaction, const RequestRow& row) {
+  std::vector<RequestRow> successors;
+  std::set<std::string> visited_ids = {row.id};
+  for (std::string id = row.stored ? row.stored->superseding_id() : ""; !id.empty() && visited_ids.insert(id).second;) {
+    std::optional<RequestRow> successor = load_row(transaction, id);
+    if (!successor || !successor->stored) {
+      break;
+    }
+    id = successor->stored->superseding_id();
+    successors.push_back(*std::move(successor));
+  }
+  return successors;
+}
+
+struct Replacement {
+  wire::Delivery delivery;
+  // It was accepted after the end of the last restore, so it repeats no lost request, and its report is held.
+  bool is_new_and_held = false;
+};
+
+// The acknowledged or undelivered messages of the successors, if a receiver may file them in place of the one with
 // `subject`.
-std::vector<wire::Delivery> list_replacements(Transaction& transaction, const RequestRow& row,
-                                              const wire::Hl7Subject& subject) {
-  std::vector<wire::Delivery> deliveries;
-  std::set<std::string> visited_ids;
-  for (std::optional<RequestRow> next = row; next && next->stored && visited_ids.insert(next->id).second;
-       next = load_row(transaction, std::string(next->stored->superseding_id()))) {
-    const wire::Delivery* delivery = find_hl7_delivery(*next);
-    if (next->id != row.id && delivery != nullptr &&
-        (delivery->outcome() == wire::REPORT_OUTCOME_UNSPECIFIED ||
-         delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) &&
-        !has_other_patient(row.get_image(), next->get_image()) &&
-        !has_separate_order(row.get_image(), subject, next->get_image(),
-                            get_sent_subject(*delivery, next->get_image()))) {
-      deliveries.push_back(*delivery);
+std::vector<Replacement> list_replacements(Transaction& transaction, const RequestRow& row,
+                                           const wire::Hl7Subject& subject) {
+  std::vector<Replacement> replacements;
+  const wire::SpoolState& state = transaction.get_state();
+  const bool is_restore_end_known = !state.is_restore_open() && state.has_restore_end_event_count() &&
+                                    state.restore_end_event_count() >= state.uncertain_event_count();
+  for (RequestRow& successor : load_successors(transaction, row)) {
+    const wire::Delivery* delivery = find_hl7_delivery(successor);
+    if (delivery != nullptr &&
+        (delivery->outcome() == wire::REPORT_OUTCOME_UNSPECIFIED || has_acknowledgement(*delivery)) &&
+        !has_other_patient(row.get_image(), successor.get_image()) &&
+        !has_separate_order(row.get_image(), subject, successor.get_image(),
+                            get_sent_subject(*delivery, successor.get_image()))) {
+      replacements.push_back({*delivery, is_restore_end_known && successor.get_hold_cause() &&
+                                             successor.event_number > state.restore_end_event_count()});
     }
   }
-  return deliveries;
+  return replacements;
 }
 
 // A restore may have lost a successor, or the record of its message. A resend or its release then settles that.
 bool may_have_lost_replacement(Transaction& transaction, const RequestRow& row,
-                               const std::vector<wire::Delivery>& replacements) {
+                               const std::vector<Replacement>& replacements) {
+  const auto may_have_been_sent = [](const Replacement& replacement) {
+    return replacement.delivery.outcome() == wire::REPORT_OUTCOME_UNSPECIFIED && !replacement.is_new_and_held;
+  };
   return may_lack_transmissions(transaction, row) &&
-         (transaction.get_state().is_replay_expected() ||
-          std::ranges::count(replacements, wire::REPORT_OUTCOME_UNSPECIFIED, &wire::Delivery::outcome) > 0);
+         (transaction.get_state().is_replay_expected() || std::ranges::any_of(replacements, may_have_been_sent));
 }
 
 void remove_retractions(Transaction& transaction, const std::string& id, std::optional<RequestRow>& row,
@@ -100,7 +124,7 @@ void queue_retraction(Transaction& transaction, RequestRow& row, uint32_t subjec
   wire::Delivery* delivery = find_hl7_delivery(row);
   subject_mask &= delivery != nullptr ? (2U << delivery->former_subjects_size()) - 1 : 0;
   if (delivery != nullptr && subject_mask != 0 &&
-      (delivery->start_token() != 0 || may_lack_transmissions(transaction, row))) {
+      may_have_reached_destination(*delivery, may_lack_transmissions(transaction, row))) {
     delivery->set_retraction_mask(delivery->retraction_mask() | subject_mask);
     index_value(transaction, row.id, IdentifierKind::kRetraction, kHl7Destination);
   }
@@ -176,6 +200,22 @@ Status requeue_replaced_retractions(SpoolDatabase& database, const std::set<std:
   });
 }
 
+Result<std::set<std::string>> list_replaced_destinations(SpoolDatabase& database, RequestId id) {
+  return database.run_read([&](Transaction& transaction) -> Result<std::set<std::string>> {
+    std::set<std::string> destinations;
+    for (const RequestRow& successor :
+         load_successors(transaction, load_row(transaction, id.to_bytes()).value_or(RequestRow()))) {
+      for (const wire::Delivery& delivery : successor.stored.value().deliveries()) {
+        if (has_acknowledgement(delivery) ||
+            (delivery.outcome() == wire::REPORT_OUTCOME_UNSPECIFIED && !successor.get_hold_cause())) {
+          destinations.insert(delivery.destination());
+        }
+      }
+    }
+    return destinations;
+  });
+}
+
 Status check_no_retraction(Transaction& transaction, std::span<const std::string> ids) {
   for (RequestRow& row : load_rows(transaction, ids)) {
     if (const wire::Delivery* delivery = find_hl7_delivery(row); delivery && delivery->retraction_mask() != 0) {
@@ -242,15 +282,15 @@ Result<std::optional<LeasedRetraction>> start_retraction(SpoolDatabase& database
         }
         const auto index = size_t(std::countr_zero(delivery->retraction_mask()));
         const wire::Hl7Subject subject = list_sent_subjects(*delivery, retraction.image).at(index);
-        const std::vector<wire::Delivery> replacements = list_replacements(transaction, *row, subject);
+        const std::vector<Replacement> replacements = list_replacements(transaction, *row, subject);
         // The retraction would follow the newer result in the same order. That result gets its own if it is wrong.
-        if (const auto sent = std::ranges::find_if(replacements, &wire::Delivery::start_token);
-            sent != replacements.end()) {
-          if (sent->outcome() == wire::REPORT_OUTCOME_UNSPECIFIED) {  // The receiver may never accept it.
+        const auto has_started = [](const Replacement& item) { return item.delivery.start_token() != 0; };
+        if (const auto sent = std::ranges::find_if(replacements, has_started); sent != replacements.end()) {
+          if (!has_acknowledgement(sent->delivery)) {  // The receiver may never accept it.
             return std::optional<LeasedRetraction>();
           }
           delivery->set_is_retraction_omitted(delivery->is_retraction_omitted() ||
-                                              has_other_order_number(subject, sent->sent_subject()));
+                                              has_other_order_number(subject, sent->delivery.sent_subject()));
           remove_retractions(transaction, id, row, 1U << index);
           return std::optional<LeasedRetraction>();
         }
@@ -262,9 +302,9 @@ Result<std::optional<LeasedRetraction>> start_retraction(SpoolDatabase& database
         if (!acquire_study_lease(transaction, study_uid, token, lease_duration)) {
           return std::optional<LeasedRetraction>();
         }
-        return std::optional(LeasedRetraction{
-            token, std::move(record), load_site_findings(row->stored.value()), delivery->has_sent_subject(), index,
-            subject, load_study_priorities(transaction, retraction.image, subject).acknowledged});
+        return std::optional(LeasedRetraction{token, std::move(record), load_site_findings(row->stored.value()),
+                                              delivery->has_sent_subject(), index, subject,
+                                              load_study_priority(transaction, retraction.image, subject)});
       });
 }
 

@@ -44,6 +44,9 @@ Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t s
 // For the predecessors of a message that the receiver has refused after its commit, and that thus replaces none.
 Status requeue_replaced_retractions(SpoolDatabase& database, const std::set<std::string>& predecessor_ids);
 
+// The destinations that have a report of a successor of `id`, or that get one without an administrator's release.
+Result<std::set<std::string>> list_replaced_destinations(SpoolDatabase& database, RequestId id);
+
 // An erasure would delete the identifiers that a queued retraction needs, so this returns kUnavailable if one of `ids`
 // has one.
 Status check_no_retraction(Transaction& transaction, std::span<const std::string> ids);

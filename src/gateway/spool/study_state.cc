@@ -73,9 +73,13 @@ bool has_other_order_number(const wire::Hl7Subject& first, const wire::Hl7Subjec
   return false;
 }
 
-StudyPriorities load_study_priorities(Transaction& transaction, const wire::ImageIdentifiers& image,
-                                      const wire::Hl7Subject& subject) {
-  StudyPriorities priorities;
+bool has_acknowledgement(const wire::Delivery& delivery) {
+  return delivery.is_acknowledged() || delivery.outcome() == wire::REPORT_OUTCOME_DELIVERED;
+}
+
+WorklistPriority load_study_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
+                                     const wire::Hl7Subject& subject) {
+  WorklistPriority priority = WorklistPriority::kRoutine;
   for (const RequestRow& row : RowRange(
            transaction, list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid()))) {
     const wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
@@ -86,17 +90,11 @@ StudyPriorities load_study_priorities(Transaction& transaction, const wire::Imag
         has_other_order_number(delivery->sent_subject(), subject)) {
       continue;
     }
-    const auto priority = WorklistPriority(delivery->sent_priority());
-    const auto report = row.reports.find(std::string(kHl7Destination));
-    if (delivery->outcome() == wire::REPORT_OUTCOME_DELIVERED) {
-      priorities.acknowledged = std::max(priorities.acknowledged, priority);
-    } else if (report != row.reports.end() && report->second.lane &&
-               (*report->second.lane % 2 == 0 || report->second.lease_token == delivery->start_token())) {
-      priorities.interrupted =
-          std::max(priorities.interrupted, priority);  // A refusal or a deferral makes the lane odd.
+    if (has_acknowledgement(*delivery) || !delivery->unresolved_tokens().empty()) {
+      priority = std::max(priority, WorklistPriority(delivery->sent_priority()));
     }
   }
-  return priorities;
+  return priority;
 }
 
 }  // namespace twinfer::gateway

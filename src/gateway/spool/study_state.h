@@ -28,14 +28,13 @@ void delete_ended_study_leases(Transaction& transaction);
 // Whether a number or an issuer of the order differs. An absent one is no evidence.
 bool has_other_order_number(const wire::Hl7Subject& first, const wire::Hl7Subject& second);
 
-struct StudyPriorities {
-  WorklistPriority acknowledged = WorklistPriority::kRoutine;
-  // Of the messages whose transmission has no stored outcome, so that the receiver may have acknowledged them.
-  WorklistPriority interrupted = WorklistPriority::kRoutine;
-};
-// The highest ones for the study and patient of `image` under the order of `subject`, among the requests that are
-// neither corrected nor orphaned. An administrator's release without the query overrides the PACS.
-StudyPriorities load_study_priorities(Transaction& transaction, const wire::ImageIdentifiers& image,
-                                      const wire::Hl7Subject& subject);
+// Whether the spool has stored an acknowledgement of the HL7 message, and no refusal after its commit.
+bool has_acknowledgement(const wire::Delivery& delivery);
+
+// The highest one for the study and patient of `image` under the order of `subject`, among the requests that are
+// neither corrected nor orphaned. An administrator's release without the query overrides the PACS. A message counts if
+// it is acknowledged, or if a transmission has no stored outcome, as after a crash.
+WorklistPriority load_study_priority(Transaction& transaction, const wire::ImageIdentifiers& image,
+                                     const wire::Hl7Subject& subject);
 
 }  // namespace twinfer::gateway
