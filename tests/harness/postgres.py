@@ -94,7 +94,9 @@ class Postgres:
     def create_database(self) -> str:
         """Returns the URL of a new database, on both servers, whose owner has no other privilege."""
         name = f"spool_{uuid.uuid4().hex}"
-        query_database(self.url, f"CREATE DATABASE {name} OWNER twinfer")
+        # Otherwise the first commit in it would await the standby's replay of the whole database.
+        url = f"{self.url}?options=-csynchronous_commit%3Dremote_apply"
+        query_database(url, f"CREATE DATABASE {name} OWNER twinfer")
         hosts = f"{self.address},{self.standby.address}" if self.standby else self.address
         return f"postgresql://twinfer@{hosts}/{name}"
 

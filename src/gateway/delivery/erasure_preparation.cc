@@ -67,6 +67,21 @@ Status add_confirmed_former_versions(DeliveryService& delivery_service, SpoolDat
   return add_former_versions(database, std::vector(former_ids.begin(), former_ids.end()), matches);
 }
 
+// Only the recheck decides whether a corrected image's result is retracted, and none follows the erasure.
+Status check_corrections_are_rechecked(std::span<const RecheckedRequest> requests) {
+  for (const RecheckedRequest& request : requests) {
+    const wire::RecheckState& state = request.stored.recheck();
+    const bool is_corrected = !request.stored.superseding_id().empty() || request.stored.is_image_outdated();
+    if ((is_corrected || state.is_orphaned()) && !state.is_retracted() && !state.error_message().empty()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the HL7 result of request {} may need a retraction, but its recheck failed: {}; repeat the "
+                        "erasure once the PACS answers",
+                        request.id.to_hex(), state.error_message());
+    }
+  }
+  return {};
+}
+
 Status retract_wrong_results(DeliveryService& delivery_service, SpoolDatabase& database, const SearchResult& matches) {
   std::vector<std::string> ids;
   for (const FoundRequest& match : matches.requests) {
@@ -78,7 +93,8 @@ Status retract_wrong_results(DeliveryService& delivery_service, SpoolDatabase& d
     return {};
   }
   TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> requests, read_requests(database, ids));
-  delivery_service.recheck_requests(std::move(requests), "", /*is_final=*/true);
+  requests = delivery_service.recheck_requests(std::move(requests), "", /*is_final=*/true);
+  TWINFER_RETURN_IF_ERROR(delivery_service.can_recheck() ? check_corrections_are_rechecked(requests) : Status());
   const TimePoint deadline = std::chrono::steady_clock::now() + kErasureRetractionTimeout;
   for (std::span<const std::string> remaining_ids = ids; !remaining_ids.empty();) {
     const auto batch = remaining_ids.first(std::min(kPreparedBatchSize, remaining_ids.size()));
