@@ -98,12 +98,16 @@ class LifecycleCluster {
   }
   // Returns the error that ends the request.
   std::string request_chunk(const identity::Identity& peer, size_t index, const Shares& shares) {
+    wire::VendorRequest request;
+    request.mutable_read_chunk()->set_version_id(shares[0].version->id.to_bytes());
+    return send_request_as(peer, index, request);
+  }
+  // Returns the message of the error that ends `request`, or an empty string.
+  std::string send_request_as(const identity::Identity& peer, size_t index, const wire::VendorRequest& request) {
     const auto network = internet_.create_network("reader", peer);
     std::unique_ptr<transport::ModelStoreLink> link;
     return wait_for_result<std::string>([&](auto on_done) {
       const auto send_request = [&, on_done] {
-        wire::VendorRequest request;
-        request.mutable_read_chunk()->set_version_id(shares[0].version->id.to_bytes());
         link->send_request(request, {}, [on_done](const auto&, Buffer) { on_done(""); });
       };
       link = std::make_unique<transport::ModelStoreLink>(loop_, *network, pairs_[index / 2].servers[index % 2], 1s,
@@ -180,11 +184,11 @@ class LifecycleCluster {
   bool has_share_file(size_t index, const Shares& shares) const {
     return disks_[index]->files.contains(shares[0].version->id.to_hex() + ".share");
   }
-  Result<ServerReport> restrict_model(const std::set<std::string>& hospital_names) {
+  Result<ServerReport> restrict_model(const std::set<std::string>& hospital_names, uint64_t sequence = 0) {
     const client::ModelListing listing = list_models();
     return wait_for_result<Result<ServerReport>>([&](auto on_done) {
-      publisher_->change_version(
-          listing, {.kind = RecordKind::kRestriction, .model_name = "tiny", .hospital_names = hospital_names}, on_done);
+      publisher_->change_version(listing, {RecordKind::kRestriction, "tiny", sequence, {}, false, hospital_names},
+                                 on_done);
     });
   }
   Status check_access(size_t index, const std::string& hospital_name) const {

@@ -429,6 +429,41 @@ TEST_F(ModelRegisterTest, AHospitalsCopyOfTheClaimSuspendsAModelWhoseRestriction
   }
 }
 
+TEST_F(ModelRegisterTest, ARenewalAfterARestoreOutranksNoLostRecordThatAHospitalHas) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north", "south"}).is_ok());
+  std::vector<std::map<std::string, std::string>> backups(server_count_);
+  std::ranges::transform(disks_, backups.begin(), [](const auto& disk) { return disk->durable_files; });
+  const auto apply_change = [this](RecordKind kind, uint64_t sequence) {
+    ASSERT_TRUE((kind == RecordKind::kActivation ? change_version(kind, second_, sequence)
+                                                 : restrict_model({"north"}, sequence))
+                    .is_ok());
+  };
+  const auto restore_servers = [&] {
+    std::ranges::for_each(processes_, [](auto& process) { process.reset(); });
+    for (size_t index = 0; index < server_count_; ++index) {
+      restore_server(index, backups[index]);
+    }
+  };
+  for (const auto& [lost_kind, later_kind] : {std::pair(RecordKind::kRestriction, RecordKind::kActivation),
+                                              std::pair(RecordKind::kActivation, RecordKind::kRestriction)}) {
+    apply_change(lost_kind, 100 * kSecondMs);
+    wire::ModelQuery query;
+    query.set_model_name("tiny");
+    const wire::ModelAnswer answer = model_store::answer_model_query(processes_[0]->catalog, query).answer;
+    restore_servers();
+    apply_change(later_kind, 200 * kSecondMs);
+    ASSERT_TRUE(renew_records(list_models()).is_ok());
+    for (const wire::SignedRecord& record : answer.records()) {
+      processes_[0]->store->get_records().apply_record(record, [](const Status& /*status*/) {});
+    }
+    loop_.run_for(1min);
+    EXPECT_FALSE(check_access(2, "south").is_ok());
+    EXPECT_TRUE(is_serving(2, second_));
+    restore_servers();
+  }
+}
+
 TEST_F(ModelRegisterTest, AClaimSuspendsOnlyAServerWhoseRestrictionAdmitsAnExcludedHospital) {
   publish_versions();
   ASSERT_TRUE(restrict_model({"north", "south"}).is_ok());
@@ -471,6 +506,13 @@ TEST_F(ModelRegisterTest, DISABLED_AConfirmedRestrictionSurvivesARestoreOfAllSer
   }
   cut_power();
   EXPECT_FALSE(check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, DISABLED_HalfOfTheServersConfirmARollback) {
+  publish_versions();
+  set_isolated({3, 4, 5}, true);
+  const Result<ServerReport> report = change_version(RecordKind::kActivation, second_);
+  EXPECT_EQ(report.is_ok() ? "" : report.get_error().message, "");
 }
 
 TEST_F(ModelRegisterTest, AStartingServerGetsARestrictionFromSourcesWithBusyStores) {

@@ -18,7 +18,7 @@ now keeps the announced sequence. `AClaimSuspendsOnlyAServerWhoseRestrictionAdmi
 **Cost.** Hospitals and other vendors see when a model was last restricted. A server that has missed an exclusion refuses the model until it has copied it, where it served the former list. That includes a pair that survives alone.
 The answers to polls of a restricted name have one more record.
 
-**What no fix can cover.** The time until a gateway that has used the name reaches a restored server, in which a renewal can also give the former list a higher sequence, and a name that no gateway uses. The restored servers and the hospital then have the same bytes as in a history without
+**What no fix can cover.** The time until a gateway that has used the name reaches a restored server, and a name that no gateway uses. The restored servers and the hospital then have the same bytes as in a history without
 the change. They could only refuse after every start of all servers until the vendor answers, and a vendor runs no service. A restriction of 0.3.0 has no such claim until it is repeated or renewed.
 
 **The first attempt, 8b8e1dff, was undone.** A vendor's command stores each record that it has had confirmed in `CLUSTER_FILE.records/ORGANISATION/`. Every later command, also `model list`, compares those with a majority's listing,

@@ -42,6 +42,8 @@ void merge_records(const std::vector<ServerInventory>& inventories, const std::s
     uint64_t& max_sequence = listing.max_sequences[record.model_name];
     if (!record.signer.is_revoked || record.sequence <= model::kMaxRevokedSequence) {
       max_sequence = std::max(max_sequence, record.sequence);
+      uint64_t& max_key_sequence = listing.max_key_sequences[model::get_record_key(record)];
+      max_key_sequence = std::max(max_key_sequence, record.sequence);
     }
   }
   listing.records.add_stored_records(std::move(records), verifier);

@@ -61,6 +61,8 @@ struct ModelListing {
   std::map<std::string, std::set<std::string>> endorsed_keys;
   // By model name: the sequence that a new record must exceed.
   std::map<std::string, uint64_t> max_sequences;
+  // By record key: the sequence that a renewal must exceed.
+  std::map<std::string, uint64_t> max_key_sequences;
 };
 
 struct ServerInventory {

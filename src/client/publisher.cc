@@ -423,6 +423,7 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
     return;
   }
   skipped_records_.clear();
+  listed_key_sequences_ = listing.max_key_sequences;
   renew_next_name(listing.baseline, std::move(max_sequences), includes_revoked, std::move(on_done));
 }
 
@@ -432,6 +433,9 @@ void Publisher::renew_next_name(const Baseline& baseline, std::map<std::string, 
   max_sequences.erase(entry.first);
   const auto update = [=, this](RegisterValue value) {
     value.max_sequence = std::max(value.max_sequence, entry.second);
+    for (const auto& [key, sequence] : listed_key_sequences_) {
+      value.max_key_sequences[key] = std::max(value.max_key_sequences[key], sequence);
+    }
     return plan_renewal(value, entry.first, includes_revoked, skipped_records_);
   };
   auto on_renewed = [this, baseline, max_sequences = std::move(max_sequences), includes_revoked,

@@ -95,9 +95,10 @@ class Publisher {
   // By server index: the last answer of a leader whose pair serves any version.
   std::vector<std::optional<bool>> lacks_bundles_;
   TimePoint preparation_start_time_;
-  Duration preparation_extension_{};       // The highest that a leader has asked for.
-  std::set<size_t> unplaced_indexes_;      // Of the leaders that need not prepare the activation.
-  std::set<std::string> skipped_records_;  // Of the renewal: the descriptions of revoked records.
+  Duration preparation_extension_{};                      // The highest that a leader has asked for.
+  std::set<size_t> unplaced_indexes_;                     // Of the leaders that need not prepare the activation.
+  std::set<std::string> skipped_records_;                 // Of the renewal: the descriptions of revoked records.
+  std::map<std::string, uint64_t> listed_key_sequences_;  // ModelListing::max_key_sequences of the running renewal.
   Lifetime call_timer_;
   Lifetime lifetime_;
 };

@@ -42,6 +42,22 @@ model::LifecycleRecord plan_restriction_claim(const model::RecordSet& records,
   return model::create_restriction_claim(restriction, announced_sequence);
 }
 
+// A renewal outranks only the records that it replaces. With the name's highest sequence, it would also outrank a later
+// record that the servers have lost in a restore. A restriction and its claim share one sequence.
+uint64_t get_renewal_sequence(const RegisterValue& value, const model::LifecycleRecord& record) {
+  const auto get_max_sequence = [&](model::RecordKind kind) {
+    const auto entry = value.max_key_sequences.find(model::get_record_key({kind, record.model_name}));
+    return entry == value.max_key_sequences.end() ? 0 : entry->second;
+  };
+  if (!record.is_replaceable()) {  // Retirements keep their order, since a model answer lists the latest.
+    return std::min(record.sequence, value.max_sequence) + 1;
+  }
+  if (record.kind == model::RecordKind::kActivation) {
+    return get_max_sequence(record.kind) + 1;
+  }
+  return std::max(get_max_sequence(model::RecordKind::kRestriction), get_max_sequence(model::RecordKind::kClaim)) + 1;
+}
+
 }  // namespace
 
 Result<uint64_t> get_next_sequence(const std::string& model_name, uint64_t max_sequence) {
@@ -114,7 +130,9 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
                       "model list`, and repeat the command",
                       model_name, model::describe_record(*adopted));
   }
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t next_sequence, get_next_sequence(model_name, value.max_sequence));
+  if (const Result<uint64_t> sequence = get_next_sequence(model_name, value.max_sequence); !sequence.is_ok()) {
+    return sequence.get_error();
+  }
   if (value.records.lacks_announced_restriction(model_name)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "model {} is not renewed, because the servers lack its last restriction; run `twinfer model "
@@ -143,8 +161,7 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
       continue;  // A valid activation has ended it.
     }
     model::LifecycleRecord& renewal = renewals.emplace_back(record);
-    // Retirements keep their order, since a model answer lists the latest.
-    renewal.sequence = record.is_replaceable() ? next_sequence : std::min(record.sequence, value.max_sequence) + 1;
+    renewal.sequence = get_renewal_sequence(value, record);
     if (record.kind == model::RecordKind::kClaim) {
       renewal.version_id = {};
     }

@@ -168,7 +168,8 @@ RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ine
         signed_record;
   }
   ModelListing listing = merge_inventories(inventories, vendor_.organisation, vendor_.verifier);
-  RegisterValue value{std::move(listing.records), listing.max_sequences[change_.model_name]};
+  RegisterValue value{std::move(listing.records), listing.max_sequences[change_.model_name],
+                      std::move(listing.max_key_sequences)};
   for (const wire::SignedRecord& signed_record : adopted.records()) {
     if (value.records.contains_record(signed_record) && !records_in_force.contains_record(signed_record) &&
         !change_.own_records.contains(signed_record.SerializeAsString())) {
@@ -200,6 +201,8 @@ RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ine
       return true;
     }
     value.max_sequence = std::max(value.max_sequence, record->sequence);
+    uint64_t& max_key_sequence = value.max_key_sequences[model::get_record_key(*record)];
+    max_key_sequence = std::max(max_key_sequence, record->sequence);
     value.has_ineffective_activation |= record->kind == model::RecordKind::kActivation;
     return false;
   });

@@ -23,6 +23,8 @@ struct VendorContext {
 struct RegisterValue {
   model::RecordSet records;   // Also has those of other names.
   uint64_t max_sequence = 0;  // A new activation or restriction must exceed it.
+  // By record key. A renewal must exceed its entry.
+  std::map<std::string, uint64_t> max_key_sequences;
   // Of `records`: those of another command that a server has accepted, and that no answering server has in force.
   std::vector<model::LifecycleRecord> adopted_records;
   // The latest activation is accepted, not in force and no longer valid. The one that it replaced is then unknown.
