@@ -676,7 +676,7 @@ def test_a_removed_pair_with_its_former_file_sends_its_gateway_to_the_current_pa
     assert clients.classify_scan()["logits_fixed_point"] == clients.expected_logits[0]
 
 
-def test_a_pair_serves_again_after_its_former_file_is_signed_again(fleet):
+def test_a_pair_serves_again_after_its_former_file_is_signed_again(fleet, run_twinfer):
     fleet.add_pair(1)
     fleet.sign_pairs()
     former_text = fleet.cluster_file.read_text()
@@ -688,7 +688,16 @@ def test_a_pair_serves_again_after_its_former_file_is_signed_again(fleet):
     removal_serial_number = fleet.read_serial_number()
     wait_until(lambda: time.time() >= removal_serial_number + 1)  # A serial number is the time in seconds.
     fleet.cluster_file.write_text(former_text)
-    fleet.sign_pairs()
+    fleet.send_file("editor", "cluster.toml", "operator1")
+    assert "pass --new-serial-number" in fleet.run_section("Sign the pairs", "operator1").stderr
+    authority = [
+        "--ca-certificate",
+        fleet.root / "operator0/ca.crt",
+        "--ca-private-key",
+        fleet.root / "operator0/ca.key",
+    ]
+    run_twinfer("config", "sign-pairs", fleet.cluster_file, *authority, "--new-serial-number")
+    fleet.edit_cluster_file("Sign the pairs", "operator1")
     assert fleet.read_serial_number() > removal_serial_number
     fleet.apply_cluster_file()
     fleet.wait_until_current()

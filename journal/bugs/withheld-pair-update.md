@@ -12,7 +12,7 @@ server whose certificate is the operator's and not revoked, and carries nothing 
 It stores the newest one in `pairs.update`, forwards it to its clients, and drains while it is omitted. So a pair stops only for a list that both operators have signed, and a surviving pair serves.
 
 An independent tester of this fix (a model) then found that a wrong removal could not be undone with the former file: signing it again kept its serial number, and `status` said only that the pair was draining.
-A complete list now gets a new number when one of its CAs signs it again, and the reason names the update (`test_a_pair_serves_again_after_its_former_file_is_signed_again`).
+A complete list now gets a new number [with `--new-serial-number`](repeated-signing-removes-signature.md), and the reason names the update (`test_a_pair_serves_again_after_its_former_file_is_signed_again`).
 
 | Rejected | Why |
 |---|---|

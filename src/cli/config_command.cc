@@ -27,6 +27,7 @@ struct ConfigOptions {
   bool allows_unknown_keys = false;
   bool is_offline = false;
   bool connects = false;
+  bool needs_new_serial_number = false;
 };
 
 Status report_cluster(nlohmann::ordered_json fields, const config::ClusterConfig& cluster,
@@ -127,8 +128,16 @@ Status run_reload(const ConfigOptions& options) {
 
 Status run_signing(ConfigOptions options) {
   TWINFER_ASSIGN_OR_RETURN(const auto authority, identity::Credentials::load_files(options.authority));
+  TWINFER_ASSIGN_OR_RETURN(const auto previous, config::load_cluster_config(options.path));
   // The file may be an earlier copy, and gateways may already have the numbers that follow its own.
-  TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::sign_pairs(options.path, authority, std::time(nullptr)));
+  TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::sign_pairs(options.path, authority, std::time(nullptr),
+                                                                  options.needs_new_serial_number));
+  if (previous.pair_update.validity.is_ok() && !options.needs_new_serial_number) {
+    fmt::print(stderr,
+               "warning: both operators had signed these pairs, so serial number {} is unchanged; to return to them "
+               "after a later update, pass --new-serial-number\n",
+               cluster.pair_update.serial_number);
+  }
   options.allows_unknown_keys = true;
   return report_cluster(nlohmann::ordered_json::object(), cluster, options);
 }
@@ -171,6 +180,8 @@ void add_config_command(CLI::App& parent) {
   sign.add_option("file", options->path, "The cluster file, whose table pair_update is rewritten")->required();
   sign.add_option("--ca-certificate", options->authority.certificate, "The operator's PEM CA certificate")->required();
   sign.add_option("--ca-private-key", options->authority.private_key, "Its PEM key")->required();
+  sign.add_flag("--new-serial-number", options->needs_new_serial_number,
+                "Return to a file that both operators have signed before. The other one then signs again");
   sign.add_flag("--json", options->prints_json, "Print one JSON object");
   sign.footer("Example:\n  twinfer config sign-pairs cluster.toml --ca-certificate ca.crt --ca-private-key ca.key");
   set_action(sign, [options] { return run_signing(*options); });

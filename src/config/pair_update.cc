@@ -7,7 +7,6 @@
 #include "base/file.h"
 #include "config/table_reader.h"
 #include "fleet.pb.h"
-#include "identity/signature_format.h"
 
 namespace twinfer::config {
 namespace {
@@ -131,22 +130,14 @@ PairUpdate read_pair_update(TableReader table, const ClusterConfig& cluster) {
 }
 
 Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identity::Credentials& authority,
-                                 uint64_t min_serial_number) {
+                                 uint64_t min_serial_number, bool needs_new_serial_number) {
   TWINFER_RETURN_IF_ERROR(authority.check_authority());
   TWINFER_ASSIGN_OR_RETURN(std::string text, read_file(path, kMaxFileBytes));
   TWINFER_ASSIGN_OR_RETURN(ClusterConfig cluster, parse_cluster_config(path, text));
   PairUpdate update = cluster.pair_update;
   wire::SignedPairUpdate signed_update;
   TWINFER_CHECK(signed_update.ParseFromString(update.signed_update));
-  // A complete list that is signed again may be an earlier one, to which the operators return. A new CA keeps the
-  // number.
-  const std::string signer_prefix =
-      std::string(identity::kSignatureMagic) + identity::encode_certificates(authority.get_chain());
-  const bool is_repeated =
-      update.validity.is_ok() && std::ranges::any_of(signed_update.signatures(), [&](const std::string& signature) {
-        return signature.starts_with(signer_prefix);
-      });
-  if (is_repeated ||
+  if ((needs_new_serial_number && update.validity.is_ok()) ||
       (!verify_signature(cluster, signed_update, 0).is_ok() && !verify_signature(cluster, signed_update, 1).is_ok())) {
     if (update.cluster_id.empty()) {
       update.cluster_id = Id<ClusterConfig>::generate(get_system_random()).to_hex();

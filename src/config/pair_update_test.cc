@@ -114,6 +114,14 @@ TEST_F(PairUpdateTest, ADrainKeepsTheSignaturesAndAChangedPairNeedsBothAgain) {
   EXPECT_THAT(files_.read_text(), HasSubstr("# Maintenance."));
 }
 
+TEST_F(PairUpdateTest, ARepeatedSignatureKeepsTheOtherSignatureAndTheSerialNumber) {
+  for (const char* organisation : {"first", "second"}) {
+    const PairUpdate update = files_.sign_as(organisation)->pair_update;
+    EXPECT_EQ(update.serial_number, newer_.pair_update.serial_number);
+    EXPECT_TRUE(update.validity.is_ok());
+  }
+}
+
 TEST_F(PairUpdateTest, ARevokedCaCannotSign) {
   const std::string serial_number = identity::get_serial_number(files_.authorities.at("first").get_chain().front());
   replace_text("name = 'first'\n", fmt::format("name = 'first'\nrevoked_serial_numbers = ['{}']\n", serial_number));

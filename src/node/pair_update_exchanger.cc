@@ -38,7 +38,8 @@ config::ClusterConfig PairUpdateExchanger::get_newest_cluster() const {
 Status PairUpdateExchanger::check_membership() const {
   if (const config::ClusterConfig newest = get_newest_cluster(); !newest.find_server(config_.identity.name)) {
     return make_error(ErrorCode::kUnavailable,
-                      "pair update {} omits this server; stop it, or sign and apply a file that lists it",
+                      "pair update {} omits this server; stop it, or sign a file that lists it with "
+                      "--new-serial-number, and apply that",
                       newest.pair_update.serial_number);
   }
   return {};
