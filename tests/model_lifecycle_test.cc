@@ -405,6 +405,22 @@ TEST_F(ModelLifecycleTest, WrongRoleAndWrongPartyAreRefused) {
   EXPECT_THAT(disks_[0]->files, ::testing::ElementsAre(::testing::Key("tiny.claim"), ::testing::Key("tiny.owner")));
 }
 
+TEST_F(ModelLifecycleTest, AServerExchangesOnlyTheLedgerCopyOfItsCertificatesName) {
+  std::vector<std::string> exchanged_names;
+  processes_[0]->service->set_server_request_handler([&](const wire::VendorRequest& request, auto on_done) {
+    exchanged_names.push_back(request.ledger_exchange().server_name());
+    loop_.post([on_done = std::move(on_done)]() mutable { on_done(wire::VendorResponse()); });
+  });
+  const identity::Identity& peer = pairs_[1].servers[0].identity;
+  wire::VendorRequest request;
+  request.mutable_ledger_exchange()->set_server_name("server4");
+  EXPECT_THAT(send_request_as(peer, 0, request), HasSubstr("may only copy its own ledger"));
+  request.mutable_ledger_exchange()->set_server_name(peer.name);
+  EXPECT_THAT(send_request_as({Role::kVendor, "vendor", peer.name}, 0, request), ::testing::Not(""));
+  EXPECT_EQ(send_request_as(peer, 0, request), "");
+  EXPECT_THAT(exchanged_names, ::testing::ElementsAre(peer.name));
+}
+
 TEST_F(ModelLifecycleTest, AHospitalsRecordAppliesOnlyInTheClusterForWhichTheVendorSignedIt) {
   publish_versions();
   config::ClusterConfig cluster{.pairs = pairs_};

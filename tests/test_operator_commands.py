@@ -235,6 +235,8 @@ def test_a_pair_that_loses_both_ledgers_gets_them_back_without_a_failed_attempt(
             wait_until(lambda: all(read_bundle_ids(ledger) >= bundle_ids for ledger in ledgers), 120)
             batch.result()
         assert [cluster.get_metric(name, "twinfer_failed_attempts_total") for name in names] == [0, 0]
+        for name in names:
+            assert not re.search("shut(ting)? down", (cluster.get_node_directory(name) / "log").read_text())
     report = json.loads(run_twinfer("audit", *(ledger.parent for ledger in ledgers), "--json").stdout)
     assert report["consumed_bundle_count"] >= len(bundle_ids) + 100 >= 105
 
@@ -257,6 +259,28 @@ def test_a_pair_gets_its_ledger_from_the_former_holder_of_the_copy(start_cluster
         cluster.restart_nodes([*get_server_names(2), *get_server_names(1), *names])
         assert len(bundle_ids) >= 5
         wait_until(lambda: all(read_bundle_ids(ledger) == bundle_ids for ledger in ledgers), 120)
+
+
+def test_a_ledger_has_an_exportable_copy_while_the_next_pair_is_down(start_cluster, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 5)
+    with start_cluster(pairs=3, dealers=1, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        cluster.stop_nodes([*get_server_names(1), *get_server_names(2)], signal.SIGTERM)
+        run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--deadline-s", 60)
+        bundle_ids = read_bundle_ids(cluster.get_node_directory("pair0-party0") / "data/ledger.sqlite")
+        cluster.restart_nodes(get_server_names(2))
+        directories = [cluster.get_node_directory(name) / "data" for name in get_server_names(2)]
+        copies = [path / f"ledger.sqlite.pair0-party{party}.copy" for party, path in enumerate(directories)]
+        wait_until(lambda: all(read_bundle_ids(copy) >= bundle_ids for copy in copies), 120)
+        # A copy has no seeds, so the holder's own seeds show the export's party.
+        cluster.stop_nodes(get_server_names(0), signal.SIGTERM)
+        run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--deadline-s", 60)
+    exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
+    for directory, copy, export in zip(directories, copies, exports, strict=True):
+        run_twinfer("ledger", "export", directory, copy, "--output", export)
+    report = json.loads(run_twinfer("audit", *exports, "--json", "--max-unmatched-fraction", 1).stdout)
+    assert report["consumed_bundle_count"] - report["unmatched_record_count"] >= len(bundle_ids) + 5 >= 10
+    assert "ledger export" in run_twinfer("audit", *copies, check=False).stderr
 
 
 def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster, run_twinfer, tmp_path):
@@ -349,7 +373,17 @@ def test_failed_export_leaves_no_file(twinfer_binary, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
-def test_the_daily_audit_fails_once_for_a_record_that_newer_exports_still_lack(start_cluster, run_twinfer, tmp_path):
+class ExcusedRecordError(Exception):
+    pass
+
+
+UNDATED_EXPORT = pytest.mark.xfail(strict=True, raises=ExcusedRecordError, reason="an export of 0.3.0 has no time")
+
+
+@pytest.mark.parametrize("export_version", [5, pytest.param(3, marks=UNDATED_EXPORT)])
+def test_the_daily_audit_fails_once_for_a_record_that_newer_exports_still_lack(
+    start_cluster, run_twinfer, tmp_path, export_version
+):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 10)
     exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
     with start_cluster(dealers=2, round_trip_ms=0) as cluster:
@@ -360,6 +394,9 @@ def test_the_daily_audit_fails_once_for_a_record_that_newer_exports_still_lack(s
         for party, path in enumerate(exports):
             path.unlink(missing_ok=True)
             run_twinfer("ledger", "export", cluster.directory / f"nodes/pair0-party{party}/data", "--output", path)
+        if export_version == 3:
+            with contextlib.closing(sqlite3.connect(exports[1])) as database:
+                database.executescript("DROP TABLE summary; PRAGMA user_version = 3")
         flags = ["--index", tmp_path / "audit.sqlite", "--max-unmatched-fraction", 0.2, "--json"]
         result = run_twinfer("audit", *exports, *flags, check=False)
         return result.returncode, json.loads(result.stdout).get("lost_record_count")
@@ -367,7 +404,10 @@ def test_the_daily_audit_fails_once_for_a_record_that_newer_exports_still_lack(s
     exports[1].touch()
     last_id = "SELECT bundle_id FROM consumed_bundles ORDER BY sequence_number DESC LIMIT 1"
     export_edited_ledger(cluster, f"DELETE FROM consumed_bundles WHERE bundle_id = ({last_id})", exports[1])
-    assert [audit_new_exports() for _ in range(3)] == [(0, None), (1, 1), (0, 1)]
+    outcomes = [audit_new_exports() for _ in range(3)]
+    if outcomes == [(0, None)] * 3:
+        raise ExcusedRecordError
+    assert outcomes == [(0, None), (1, 1), (0, 1)]
 
 
 def test_status_fails_while_a_pair_lacks_shares_of_which_it_knows_nothing(start_cluster, run_twinfer, tmp_path):

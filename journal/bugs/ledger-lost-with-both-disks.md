@@ -18,10 +18,10 @@ And it asked only the next server, so a pair that was added meanwhile hid the co
 | A third synchronous copy | Every scan would wait for another pair, and one surviving pair must serve |
 | A daily export timer | It leaves a day |
 
-**Left.** `ledger export` takes a copy only as the `ledger.sqlite` of a directory, which matters if the pair never returns. A former holder keeps its copy.
+**Left.** A former holder keeps its copy. [A later fix](ledger-has-no-copy-in-an-outage.md) covers an outage of the next server, and the export of a copy.
 
 **Limit.** A record of which every copy is lost: those of the last 5 s, or of a pair that reaches no other. `seed_uses` is copied to no server. No bundle is reused, since none outlives its session.
 
 **Cost.** Twice the ledger's disk space. One connection per server in 5 s, and one sync at the holder if there are new records.
 
-**Test.** `test_a_pair_that_loses_both_ledgers_gets_them_back_without_a_failed_attempt`.
+**Test.** `test_a_pair_that_loses_both_ledgers_gets_them_back_without_a_failed_attempt`, and `AServerExchangesOnlyTheLedgerCopyOfItsCertificatesName`.

@@ -148,7 +148,11 @@ void add_audit_command(CLI::App& parent) {
   set_action(exporter, [options] { return run_export(*options); });
 
   for (CLI::App* command : {&audit, &exporter}) {
-    command->add_option("sources", options->sources, "Servers' data directories, and exports")
+    command
+        ->add_option("sources", options->sources,
+                     command == &exporter
+                         ? "Servers' data directories, their ledger.sqlite.NAME.copy files, and exports"
+                         : "Servers' data directories, and exports")
         ->required(command == &exporter);
     command->add_flag("--json", options->prints_json, "Print one JSON object");
   }

@@ -167,7 +167,8 @@ Result<MergedSources> merge_sources(const std::vector<std::filesystem::path>& so
     std::error_code ignored;  // Attaching reports the failure.
     const bool is_directory = std::filesystem::is_directory(source, ignored);
     const std::filesystem::path path = is_directory ? get_ledger_path(source) : source;
-    if (const Status status = merge_source(merged, path, is_directory, !previous_path.empty()); !status.is_ok()) {
+    const bool is_ledger = is_directory || is_ledger_copy(source);
+    if (const Status status = merge_source(merged, path, is_ledger, !previous_path.empty()); !status.is_ok()) {
       return add_context(status.get_error(), fmt::format("ledger {}", path.string()));
     }
   }
@@ -238,6 +239,12 @@ Status write_export(MergedSources& merged, const std::filesystem::path& path) {
 
 Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sources,
                                   const std::filesystem::path& index_path) {
+  // A copy has no seeds, which show a source's party, so it would match its own operator's records.
+  if (const auto copy = std::ranges::find_if(sources, is_ledger_copy); copy != sources.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} shows no party; merge it with its server's data directory by 'twinfer ledger export'",
+                      copy->string());
+  }
   TWINFER_ASSIGN_OR_RETURN(MergedSources merged, merge_sources(sources));
   if (index_path.empty() && merged.is_incremental) {
     return make_error(ErrorCode::kFailedPrecondition, "an export from `ledger export --after` needs --index");

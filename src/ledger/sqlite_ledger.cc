@@ -272,13 +272,17 @@ Result<std::unique_ptr<Ledger>> open_ledger_copy(const std::filesystem::path& da
   return open_ledger_file(fmt::format("{}.{}.copy", get_ledger_path(data_directory).string(), server_name));
 }
 
+bool is_ledger_copy(const std::filesystem::path& path) {
+  return path.extension() == ".copy" && path.stem().string().starts_with(get_ledger_path("").string() + ".");
+}
+
 std::set<std::string> list_ledger_copies(const std::filesystem::path& data_directory) {
-  const std::string prefix = get_ledger_path("").string() + ".";
+  const size_t prefix_length = get_ledger_path("").string().size() + 1;
   std::set<std::string> names;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(data_directory, error)) {
-    if (const std::string stem = entry.path().stem(); entry.path().extension() == ".copy" && stem.starts_with(prefix)) {
-      names.insert(stem.substr(prefix.size()));
+    if (is_ledger_copy(entry.path())) {
+      names.insert(entry.path().stem().string().substr(prefix_length));
     }
   }
   return names;

@@ -23,6 +23,8 @@ Result<std::unique_ptr<Ledger>> open_sqlite_ledger(const std::filesystem::path& 
 // The same for this server's copy of another's ledger. Its name is matched by the runbook's `ledger.sqlite*`.
 Result<std::unique_ptr<Ledger>> open_ledger_copy(const std::filesystem::path& data_directory,
                                                  const std::string& server_name);
+// Whether `path` has the name of such a copy.
+bool is_ledger_copy(const std::filesystem::path& path);
 // The servers whose copies are in `data_directory`.
 std::set<std::string> list_ledger_copies(const std::filesystem::path& data_directory);
 

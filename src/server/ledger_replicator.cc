@@ -6,6 +6,8 @@ namespace twinfer::server {
 namespace {
 
 constexpr Duration kLedgerCopyInterval = std::chrono::seconds(5);
+// Longer than a restart of the next server, since a further holder stores the whole ledger.
+constexpr Duration kFurtherHolderDelay = std::chrono::seconds(30);
 constexpr Duration kLedgerCopyPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kLedgerCopyConnectTimeout = std::chrono::seconds(2);
 constexpr Duration kLedgerCopyResponseTimeout = std::chrono::seconds(30);
@@ -38,7 +40,8 @@ LedgerReplicator::LedgerReplicator(EventLoop& loop, transport::Network& network,
       config_(config),
       ledger_writer_(ledger_writer),
       storage_(std::move(storage)),
-      callbacks_(std::move(callbacks)) {
+      callbacks_(std::move(callbacks)),
+      next_server_contact_time_(loop.get_time()) {
   if (storage_.executor != nullptr) {
     holder_round_time_ = loop.get_time() + kLedgerCopyInterval;
     loop_.post_after(kLedgerCopyInterval, lifetime_.bind_callback([this] { start_due_round(); }));
@@ -71,7 +74,7 @@ void LedgerReplicator::start_due_round() {
   if (servers.empty() || !has_partners_records_) {
     loop_.post_after(holder_round_time_ - loop_.get_time(), lifetime_.bind_callback([this] { start_due_round(); }));
   } else {
-    start_round(*servers[is_holder_due ? 0 : visit_count_++ % servers.size()], is_holder_due);
+    start_round(*servers[(is_holder_due ? holder_index_ : visit_count_++) % servers.size()], is_holder_due);
   }
 }
 
@@ -114,6 +117,17 @@ void LedgerReplicator::handle_response(const wire::LedgerExchange& response) {
   }
 }
 
+void LedgerReplicator::schedule_holder_round(bool was_connected) {
+  const TimePoint now = loop_.get_time();
+  if (was_connected && holder_index_ == 0) {
+    next_server_contact_time_ = now;
+  }
+  const bool tries_further_server = !was_connected && now - next_server_contact_time_ >= kFurtherHolderDelay &&
+                                    holder_index_ + 1 < list_other_servers().size();
+  holder_index_ = tries_further_server ? holder_index_ + 1 : 0;
+  holder_round_time_ = tries_further_server ? now : now + kLedgerCopyInterval;
+}
+
 void LedgerReplicator::finish_round(const Status& status) {
   if (!status.is_ok()) {
     const ErrorCode code = status.get_error().code;
@@ -130,7 +144,7 @@ void LedgerReplicator::finish_round(const Status& status) {
     visited_names_.insert(round_->server_name);
   }
   if (round_->is_with_holder) {
-    holder_round_time_ = loop_.get_time() + kLedgerCopyInterval;
+    schedule_holder_round(/*was_connected=*/round_->exchange.has_value());
   }
   const Duration delay = is_visited || round_->is_with_holder
                              ? Duration::zero()

@@ -2,8 +2,8 @@
 // its records back. It also holds the previous server's copy.
 //
 // Each round is a LedgerCatchUp between the ledger and its copy, whose messages travel in requests and responses.
-// The next server changes with the cluster file, so each process also has one round with every other one that has a
-// copy.
+// While the next server is unreachable, the first reachable one after it is the holder. The holder also changes with
+// the cluster file, so each process has one round with every other server that has a copy.
 #pragma once
 
 #include <map>
@@ -64,12 +64,13 @@ class LedgerReplicator {
     Lifetime lifetime;
   };
 
-  // The first is the holder.
+  // In the order in which they are tried as the holder.
   std::vector<const config::Endpoint*> list_other_servers() const;
   void start_due_round();
   void start_round(const config::Endpoint& server, bool is_holder);
   void send_request(const wire::LedgerExchange& request);
   void handle_response(const wire::LedgerExchange& response);
+  void schedule_holder_round(bool was_connected);
   void finish_round(const Status& status);
   void open_copy(const std::string& server_name);
 
@@ -81,6 +82,8 @@ class LedgerReplicator {
   Callbacks callbacks_;
   bool has_partners_records_ = false;
   TimePoint holder_round_time_;
+  size_t holder_index_ = 0;  // Into list_other_servers(), for the next round with a holder.
+  TimePoint next_server_contact_time_;
   std::set<std::string> visited_names_;
   size_t visit_count_ = 0;
   std::unique_ptr<Round> round_;

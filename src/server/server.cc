@@ -77,7 +77,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
            .on_restored =
                [this] {
                  if (session_ != nullptr) {
-                   session_->start_draining();  // The next session gives the records to the partner.
+                   session_->start_draining("the server needs a new session to send restored ledger records");
                  }
                }}),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),
@@ -411,7 +411,7 @@ Duration Server::get_drain_timeout() const {
 void Server::start_draining(Task on_drained) {
   connector_->start_draining();
   if (session_ != nullptr) {
-    session_->start_draining();
+    session_->start_draining("the server is shutting down");
   }
   poll_drain(context_.loop.get_time() + get_drain_timeout(), std::move(on_drained));
 }

@@ -113,7 +113,7 @@ void Session::handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnec
 
 // Clients need not wait for a resumption, and a draining server has no use for one after their attempts have failed.
 void Session::handle_timeout(const Error& reason) {
-  if (is_draining_ || !link_.can_resume()) {
+  if (drain_reason_ || !link_.can_resume()) {
     end_session(reason);
     return;
   }
@@ -191,8 +191,8 @@ Status Session::check_own_health() const {
   if (end_reason_) {
     return *end_reason_;
   }
-  if (is_draining_) {
-    return make_error(ErrorCode::kUnavailable, "the server is shutting down");
+  if (drain_reason_) {
+    return *drain_reason_;
   }
   if (is_partner_silent()) {
     return make_error(ErrorCode::kUnavailable, "the partner is silent");
@@ -243,14 +243,14 @@ wire::LoadReport Session::report_load() const {
   return report;
 }
 
-void Session::start_draining() {
-  is_draining_ = true;
+void Session::start_draining(std::string reason) {
+  drain_reason_ = Error{ErrorCode::kUnavailable, std::move(reason)};
   request_update();
 }
 
 // A leader that is drained proposes nothing more, and all its proposals precede its heartbeat.
 bool Session::is_drained() const {
-  return (is_draining_ || (partner_heartbeat_ && partner_heartbeat_->is_draining())) &&
+  return (drain_reason_ || (partner_heartbeat_ && partner_heartbeat_->is_draining())) &&
          batch_runner_.get_scan_count() == 0;
 }
 
@@ -307,8 +307,8 @@ void Session::update_session() {
   send_heartbeat();
   if (const Status status = role_->update_state(check_readiness(), can_refill_pool()); !status.is_ok()) {
     end_session(status.get_error());
-  } else if (is_draining_ && is_drained() && partner_heartbeat_ && partner_heartbeat_->is_drained()) {
-    end_session(make_error(ErrorCode::kUnavailable, "the server has shut down"));
+  } else if (drain_reason_ && is_drained() && partner_heartbeat_ && partner_heartbeat_->is_drained()) {
+    end_session(*drain_reason_);
   }
 }
 
@@ -338,7 +338,7 @@ void Session::send_heartbeat() {
     heartbeat.set_unready_reason(readiness.get_error().message);
     heartbeat.set_is_connecting(can_refill_early());
   }
-  heartbeat.set_is_draining(is_draining_);
+  heartbeat.set_is_draining(drain_reason_.has_value());
   heartbeat.set_is_drained(is_drained());
   for (const std::string& name : server_.dealer_client.list_failed_dealers()) {
     heartbeat.add_failed_dealer_names(name);

@@ -39,8 +39,9 @@ class Session {
   }
   size_t get_buffered_bytes() const { return engine_.get_counters().buffered_bytes; }
 
-  // Stops admission on both servers, and ends the session once neither has a running scan.
-  void start_draining();
+  // Stops admission on both servers, and ends the session once neither has a running scan. `reason` is the
+  // message of the refusals and of the end.
+  void start_draining(std::string reason);
   // Tells the partner and closes the connections.
   void end_session(const Error& reason);
 
@@ -94,7 +95,7 @@ class Session {
   uint64_t progress_count_ = 0;
   TimePoint progress_time_ = server_.loop.get_time();
   bool has_timed_out_ = false;  // Since the last resumption.
-  bool is_draining_ = false;
+  std::optional<Error> drain_reason_;
   bool is_update_requested_ = false;
   std::optional<Error> end_reason_;
   Lifetime lifetime_;
