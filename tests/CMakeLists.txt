@@ -28,8 +28,20 @@ twinfer_add_expected_failure(gateway_test HearsTheFirstRefusalOfASerialReceiverT
 twinfer_add_expected_failure(gateway_test RestoreRetractsNoMessageThatANoteHasHeldSinceTheBackup "list_retractions")
 twinfer_add_expected_failure(gateway_test RetractionAwaitsNoUnsentCorrectionOfTheBackup "can_start_retraction")
 twinfer_add_expected_failure(gateway_test RetractionFollowsNoMessageWhoseAcknowledgementIsLost "can_start_retraction")
-twinfer_add_expected_failure(model_store_test ActiveVersionThatDoesNotFitIsDeletedAfterAFurtherRestart
-                             "next_catalog.get_versions")
+twinfer_add_expected_failure(model_store_test AStartWaitsForNoActiveVersionsPlan
+                             "blocking_plan_count Which is: 1")
+twinfer_add_expected_failure(model_store_test InactiveVersionWaitsForNoOtherPlan
+                             "the upload has not ended")
+twinfer_add_expected_failure(model_lifecycle_test HalfOfTheServersConfirmARollback
+                             "no majority of the servers answered")
+twinfer_add_expected_failure(server_test NoOutputLeavesWithoutItsDurableCount
+                             "is_output_sent Actual: true")
+twinfer_add_expected_failure(cli_test BoundsItsMemoryWithoutATemporaryDirectory
+                             "Expected: .read_resident_mib")
+twinfer_add_expected_failure(client_test OneExpansionOfAGuessedSeedTestsNoShare
+                             "matching_share_count Which is: 1")
+twinfer_add_expected_failure(client_test FindsASinglePairThatIsWrongFromItsFirstCanaryWithoutACommitment
+                             "get_verdicts.* Actual: {}")
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault
                              "values: fleet.run_scans")
 twinfer_add_expected_failure(transport_test FollowsALosslessPathOfNinetyPercentOfTheRate

@@ -90,14 +90,19 @@ void ShareStore::recheck_version(ModelVersionId version_id) {
       [this, version_id](auto& /*on_done*/) {
         StoredModels models = list_other_versions(version_id);
         models.push_back(catalog_.find_version(version_id));
-        if (const Status status = models.back() == nullptr ? Status() : limits_.check_model(models); !status.is_ok()) {
+        const Status status = models.back() == nullptr ? Status() : limits_.check_model(models);
+        if (!status.is_ok()) {
           log_unserved_share(get_share_name(version_id), status.get_error());
           share_byte_counts_.erase(version_id);
           loaded_models_.erase(version_id);
           catalog_.remove_version(version_id);
-          queue_.run_on_disk([version_id](ModelDisk& disk) { return disk.remove_file(get_share_name(version_id)); },
-                             [](const Status& /*removal*/) {});
         }
+        queue_.run_on_disk(
+            [version_id, fits = status.is_ok()](ModelDisk& disk) -> Status {
+              TWINFER_RETURN_IF_ERROR(fits ? Status() : disk.remove_file(get_share_name(version_id)));
+              return disk.remove_file(get_provisional_marker_name(version_id));
+            },
+            [](const Status& /*removal*/) {});
         return Status();
       });
 }
@@ -407,20 +412,24 @@ void ShareStore::finish_upload(ModelVersionId version_id, std::optional<std::str
     }
     TWINFER_RETURN_IF_ERROR(check_upload_begun(version_id));
     TWINFER_RETURN_IF_ERROR(check_capacity(upload_byte_counts_[version_id]));
-    if (std::ranges::any_of(catalog_.get_versions(), [](const auto& entry) { return !entry.second->is_planned; })) {
+    const bool is_provisional =
+        std::ranges::any_of(catalog_.get_versions(), [](const auto& entry) { return !entry.second->is_planned; });
+    if (is_provisional) {
       if (!has_activation(version_id)) {
         pending_uploads_.emplace_back([=, this, on_done = std::move(on_done)]() mutable {
           finish_upload(version_id, vendor_organisation, std::move(on_done));
         });
         return {};
       }
-      provisional_ids_.push_front(version_id);
+      request_recheck(version_id);
     }
     upload_byte_counts_.erase(version_id);
     const std::string name = get_partial_name(version_id);
     const StoredModels models = list_other_versions(version_id);
-    auto load_and_check = [name, party = party_, limits = limits_, models](ModelDisk& disk) -> Result<LoadedShare> {
+    auto load_and_check = [name, party = party_, limits = limits_, models,
+                           is_provisional](ModelDisk& disk) -> Result<LoadedShare> {
       TWINFER_ASSIGN_OR_RETURN(LoadedShare share, load_share(disk, name, party, limits));
+      share.is_provisional = is_provisional;
       StoredModels with_share = models;
       with_share.push_back(share.model);
       TWINFER_RETURN_IF_ERROR(limits.check_model(with_share));
@@ -446,7 +455,9 @@ void ShareStore::commit_share(LoadedShare share, ProgressCallback on_done) {
   const ModelVersionId version_id = share.model->version->id;
   deleted_version_ids_.erase(version_id);
   queue_.run_on_disk(
-      [version_id](ModelDisk& disk) {
+      [version_id, is_provisional = share.is_provisional](ModelDisk& disk) -> Status {
+        TWINFER_RETURN_IF_ERROR(is_provisional ? replace_file(disk, get_provisional_marker_name(version_id), "")
+                                               : Status());
         return disk.commit_file(get_partial_name(version_id), get_share_name(version_id));
       },
       [this, version_id, share = std::move(share), on_done = std::move(on_done)](const Status& status) mutable {

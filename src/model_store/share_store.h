@@ -21,6 +21,8 @@ class ShareStore {
       : loop_(loop), queue_(queue), party_(party), catalog_(catalog), limits_(limits) {}
 
   void add_loaded_share(const LoadedShare& share);
+  // Repeats the version's memory check once all plans are built. Requires that plan_next_version() has yet to finish.
+  void request_recheck(ModelVersionId version_id) { provisional_ids_.push_front(version_id); }
   // Call it once, after the start's shares are added. Builds their missing plans one at a time, and then verifies them.
   void plan_next_version();
   // Makes the version's missing plan the next one.
@@ -72,7 +74,7 @@ class ShareStore {
   // Verifies one stored share per second, in the order of the ids above `previous_id`.
   void schedule_scrub(std::optional<ModelVersionId> previous_id = std::nullopt);
   void finish_planning(ModelVersionId version_id, Result<std::shared_ptr<const StoredModel>> model);
-  // Deletes a version of `provisional_ids_` if it does not fit beside the others.
+  // Deletes a version of `provisional_ids_` if it does not fit beside the others, and then its marker.
   void recheck_version(ModelVersionId version_id);
   StoredModels list_other_versions(ModelVersionId version_id) const;
   bool has_activation(ModelVersionId version_id) const;

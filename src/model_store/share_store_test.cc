@@ -95,7 +95,7 @@ TEST_F(ShareStoreTest, ActiveVersionIsDeletedIfThePlansShowThatItDoesNotFit) {
   expect_stored(false);
 }
 
-TEST_F(ShareStoreTest, DISABLED_ActiveVersionThatDoesNotFitIsDeletedAfterAFurtherRestart) {
+TEST_F(ShareStoreTest, ActiveVersionThatDoesNotFitIsDeletedAfterAFurtherRestart) {
   start_store(2);
   activate_version();
   copy_share();
@@ -106,6 +106,48 @@ TEST_F(ShareStoreTest, DISABLED_ActiveVersionThatDoesNotFitIsDeletedAfterAFurthe
   const ModelStore next_store(loop_, executor_, disk_, verifier_, Party::kLeader, next_catalog, limits_);
   loop_.run_for(60s);
   EXPECT_EQ(next_catalog.get_versions().size(), 2);
+  EXPECT_FALSE(disk_->files.contains(get_share_name(share_.version->id)));
+  EXPECT_FALSE(disk_->files.contains(get_provisional_marker_name(share_.version->id)));
+}
+
+TEST_F(ShareStoreTest, ALoweredMemoryLimitDeletesNoVersionThatHasPassedItsRecheck) {
+  start_store(3);
+  activate_version();
+  copy_share();
+  loop_.run_for(30s);
+  ModelCatalog next_catalog;
+  store_.reset();
+  limits_.check_model = [](const StoredModels& /*models*/) -> Status {
+    return make_error(ErrorCode::kResourceExhausted, "no version fits");
+  };
+  const ModelStore next_store(loop_, executor_, disk_, verifier_, Party::kLeader, next_catalog, limits_);
+  loop_.run_for(60s);
+  EXPECT_EQ(next_catalog.get_versions().size(), 3);
+}
+
+TEST_F(ShareStoreTest, DISABLED_AStartWaitsForNoActiveVersionsPlan) {
+  start_store(3);
+  activate_version();
+  copy_share();
+  loop_.run_for(30s);
+  ModelCatalog next_catalog;
+  store_.reset();
+  size_t blocking_plan_count = 0;
+  limits_.measure_supply = [&](const StoredModel& /*model*/) {
+    blocking_plan_count += next_catalog.is_loaded() ? 0 : 1;
+    return SupplyMemory();
+  };
+  const ModelStore next_store(loop_, executor_, disk_, verifier_, Party::kLeader, next_catalog, limits_);
+  loop_.run_for(60s);
+  EXPECT_EQ(blocking_plan_count, 0);
+}
+
+// With enough such plans, the vendor's request times out.
+TEST_F(ShareStoreTest, DISABLED_InactiveVersionWaitsForNoOtherPlan) {
+  start_store(3);
+  copy_share();
+  loop_.run_for(15s);
+  EXPECT_EQ(outcome_.is_ok() ? "" : outcome_.get_error().message, "");
 }
 
 }  // namespace

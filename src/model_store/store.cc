@@ -34,6 +34,9 @@ void ModelStore::load_contents() {
         }
         for (const LoadedShare& share : contents->shares) {
           shares_.add_loaded_share(share);
+          if (share.is_provisional) {
+            shares_.request_recheck(share.model->version->id);
+          }
         }
         records_.add_loaded_records(contents->records, std::move(contents->names));
         registers_.add_loaded_states(std::move(contents->registers));

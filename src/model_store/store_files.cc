@@ -217,6 +217,9 @@ Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, const Mo
   });
   contents.shares = plan_shares({share_files.begin(), deferred_begin}, limits);
   std::transform(deferred_begin, share_files.end(), std::back_inserter(contents.shares), create_unplanned_share);
+  for (LoadedShare& share : contents.shares) {
+    share.is_provisional = sizes.contains(get_provisional_marker_name(share.model->version->id));
+  }
   return contents;
 }
 
@@ -251,8 +254,8 @@ Result<size_t> prepare_partial_file(ModelDisk& disk, ModelVersionId version_id,
 }
 
 void remove_version_files(ModelDisk& disk, ModelVersionId version_id) {
-  for (const std::string& name :
-       {get_share_name(version_id), get_partial_name(version_id), get_retention_name(version_id)}) {
+  for (const std::string& name : {get_share_name(version_id), get_partial_name(version_id),
+                                  get_retention_name(version_id), get_provisional_marker_name(version_id)}) {
     if (const Status status = disk.remove_file(name); !status.is_ok()) {
       spdlog::warn("{}", status.get_error().message);
     }

@@ -8,6 +8,10 @@ namespace twinfer::model_store {
 
 inline std::string get_share_name(ModelVersionId version_id) { return version_id.to_hex() + ".share"; }
 inline std::string get_partial_name(ModelVersionId version_id) { return version_id.to_hex() + ".partial"; }
+// An empty file that exists from before a share's commit until its memory check has counted all stored versions.
+inline std::string get_provisional_marker_name(ModelVersionId version_id) {
+  return version_id.to_hex() + ".provisional";
+}
 // Only release 0.2.0 writes and reads this file. It is removed with the share.
 inline std::string get_retention_name(ModelVersionId version_id) { return version_id.to_hex() + ".retained"; }
 // Holds the organisation that last signed a valid record of the model, and the name's other durable state.
@@ -19,6 +23,7 @@ std::string encode_ballot_file(const wire::RegisterState& state);
 struct LoadedShare {
   std::shared_ptr<const StoredModel> model;
   size_t byte_count = 0;
+  bool is_provisional = false;  // It has the file get_provisional_marker_name().
 };
 
 // Builds the plan and measures the supply, which can take seconds.
