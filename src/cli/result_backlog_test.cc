@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <numeric>
 
 #include "base/file.h"
@@ -73,6 +74,24 @@ TEST_F(ResultBacklogTest, KeepsTheLogitsInMemoryWithoutATemporaryDirectory) {
   std::filesystem::remove(directory_);
   fill_backlog();
   expect_all_logits();
+}
+
+size_t read_resident_mib() {
+  size_t mapped_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * static_cast<size_t>(getpagesize()) >> 20;
+}
+
+// A full directory has the same effect.
+TEST_F(ResultBacklogTest, DISABLED_BoundsItsMemoryWithoutATemporaryDirectory) {
+  std::filesystem::remove(directory_);
+  const size_t initial_mib = read_resident_mib();
+  for (size_t index = 0; index < 8 * ResultBacklog::kMaxResidentCount; ++index) {
+    entries_.push_back(backlog_.add_logits(std::vector<int64_t>((1 << 20) / sizeof(int64_t), 1)));
+    loop_.run_for(std::chrono::seconds(1));
+  }
+  EXPECT_LE(read_resident_mib(), initial_mib + 4 * ResultBacklog::kMaxResidentCount);
 }
 
 TEST_F(ResultBacklogTest, ReturnsNoCorruptLogits) {

@@ -273,6 +273,16 @@ TEST(CanaryMonitorTest, ADeniedFirstCanaryIsRepeatedWhileAnotherPairAwaitsItsCom
   EXPECT_EQ(fleet.failed_count, 0);
 }
 
+// The model has no commitment to the canary's result, as one that 0.3.0 has compiled.
+TEST(CanaryMonitorTest, DISABLED_FindsASinglePairThatIsWrongFromItsFirstCanaryWithoutACommitment) {
+  CanaryFleet fleet(1);
+  ASSERT_FALSE(fleet.models[0].version->manifest.canary_commitment.has_value());
+  fleet.corrupt_pair(0);
+  fleet.run_scans(100);
+  ASSERT_GT(fleet.monitor->get_sent_count(), 0);
+  EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, CanaryVerdict::kMismatch)));
+}
+
 TEST(CanaryMonitorTest, TheVendorsCommitmentFindsAPairThatIsWrongFromItsFirstCanary) {
   model::CompiledModel compiled = model::testing::build_tiny_model(1);
   ASSERT_TRUE(model::evaluate_canary(compiled).is_ok());

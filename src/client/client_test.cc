@@ -7,6 +7,7 @@
 #include "base/testing/simulated_event_loop.h"
 #include "client/testing/fake_pair.h"
 #include "model/testing/test_models.h"
+#include "ring/prg.h"
 
 namespace twinfer::client {
 namespace {
@@ -264,6 +265,28 @@ TEST_F(UplinkTest, ScanOnASlowPathGetsASecondAttempt) {
   submit_scans(2, admission::Priority::kUrgent);
   loop_.run_for(3s);
   EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 2);
+}
+
+// With a salt per attempt, a guess of a seed would need one expansion for each share that it is compared with.
+TEST_F(ClientTest, DISABLED_OneExpansionOfAGuessedSeedTestsNoShare) {
+  start_fleet(1);
+  Seed guess;
+  internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& message) {
+    if (sender.name == "client" && message.payload.size() == guess.bytes.size()) {
+      std::ranges::copy(Bytes(message.payload), guess.bytes.begin());
+    }
+  });
+  for (int index = 0; index < 8; ++index) {
+    submit_scan();
+  }
+  wait_for_responses(10s);
+  std::array<uint32_t, 16> words{};
+  ring::Prg(guess).fill_words({}, 0, words);
+  const auto matching_share_count = std::ranges::count_if(pairs_[0]->attempts, [&](const auto& entry) {
+    return std::equal(words.begin(), words.end(),
+                      entry.second.shares.at(entry.second.seed_party_index.value()).begin());
+  });
+  EXPECT_EQ(matching_share_count, 0);
 }
 
 TEST_F(ClientTest, RefusesAPairOfOneOperator) {

@@ -42,5 +42,18 @@ TEST(UsageRecorderTest, AStalledWriteDelaysAnOutputByOneSecond) {
   EXPECT_FALSE(recorder.has_waiting_outputs());
 }
 
+// A crash of both servers then loses the count.
+TEST(UsageRecorderTest, DISABLED_NoOutputLeavesWithoutItsDurableCount) {
+  twinfer::testing::SimulatedEventLoop loop;
+  StalledExecutor executor;
+  twinfer::testing::SeededRandom random(1);
+  UsageRecorder recorder(loop, executor, random, *usage::CounterStore::create_temporary(), Party::kLeader, 0);
+  bool is_output_sent = false;
+  recorder.count_attempt("hospital", "model", {}, {}, [&] { is_output_sent = true; });
+  loop.run_for(std::chrono::minutes(1));
+  ASSERT_EQ(recorder.get_write_count(), 0);
+  EXPECT_FALSE(is_output_sent);
+}
+
 }  // namespace
 }  // namespace twinfer::server

@@ -74,6 +74,18 @@ twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithi
                              "violated 'recovery' .* a pair has finished no new scan")
 twinfer_add_expected_failure(simulation_test StalledCutJustBelowTheSessionTimeoutFailsNoAttempt
                              "accepted_attempt_count Which is: 2")
+twinfer_add_expected_failure(simulation_test AnUnreportedSnapshotReusesNoBundle
+                             "restored_use.bundle_id. != .original_use.bundle_id")
+twinfer_add_expected_failure(simulation_test AStarvedFleetGetsNoFurtherAttempts
+                             "max_attempt_count Which is")
+twinfer_add_expected_failure(simulation_test ADealerStaysWithinItsMemoryLimit
+                             "peak_bytes. <= .limit_bytes")
+twinfer_add_expected_failure(simulation_test ItsLiveFloodMakesNoScanOfABusyFastModelLate
+                             "count_results.0, 3s. Which is")
+twinfer_add_expected_failure(simulated_placement_test ABurstOfOneModelIsTimelyOnFullPairs
+                             "Expected: .measure_burst_s.kPairCount")
+twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAfterACutNearTheCapacity
+                             "count_refusals_after_cut_near_capacity.. Which is")
 # Runs the test `name` of `executable` with a seed on which it fails. See journal/seed-independence.md.
 function(twinfer_add_failing_seed executable name seed pattern)
   string(REGEX REPLACE "/.*" "_seed_${seed}" suffix "${name}/")

@@ -489,6 +489,13 @@ TEST_F(SlowModelTest, ItsFloodMakesNoLiveScanOfAFastModelLate) {
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
+// The fast model needs 81% of the pair.
+TEST_F(SlowModelTest, DISABLED_ItsLiveFloodMakesNoScanOfABusyFastModelLate) {
+  flood_large_model(Priority::kLive, 3);
+  EXPECT_EQ(count_results(0, 3s), kFastScanCount);
+  EXPECT_EQ(get_checker().get_violation().value_or(""), "");
+}
+
 TEST_F(SlowModelTest, AFastModelsOrdersPassItsBundle) {
   scenario_.server.pool_bundle_count = 3;
   scenario_.server.model_latency_targets["large"] = 20s;

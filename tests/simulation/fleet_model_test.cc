@@ -139,12 +139,20 @@ TEST_F(FleetEventTest, NoRequestExpiresWhileTwoOfThreePairsAreDownForOneAndAHalf
 }
 
 // 8 requests also expire if the pair serves the oldest first from the end of the cut.
-TEST_F(FleetEventTest, NoRequestExpiresAvoidablyAfterACutNearTheCapacity) {
+size_t count_refusals_after_cut_near_capacity() {
   const FleetScenario scenario{.pair_count = 1,
                                .scans_per_s = 5,
                                .duration_s = 70,
                                .faults = {{.kind = FaultKind::kPowerLoss, .start_s = 15, .duration_s = 20}}};
-  EXPECT_LE(simulate_fleet(scenario, 2 * kSeedCount).refused_count, 8);
+  return simulate_fleet(scenario, 2 * kSeedCount).refused_count;
+}
+
+TEST_F(FleetEventTest, NoRequestExpiresAvoidablyAfterACutNearTheCapacity) {
+  EXPECT_LE(count_refusals_after_cut_near_capacity(), 8);
+}
+
+TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAfterACutNearTheCapacity) {
+  EXPECT_EQ(count_refusals_after_cut_near_capacity(), 0);
 }
 
 TEST_F(FleetEventTest, NoRequestExpiresAfterACutOfHalfOfAShortDeadline) {

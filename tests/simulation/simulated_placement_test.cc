@@ -176,6 +176,23 @@ TEST_F(PlacementTest, ThePoolsOfAFullPairLeaveTheMemoryForAStudy) {
   }
 }
 
+TEST_F(PlacementTest, DISABLED_ABurstOfOneModelIsTimelyOnFullPairs) {
+  scenario_.dealer_count = 0;
+  scenario_.server.pool_bundle_count = 16;
+  scenario_.peer_link.bandwidth_mbit_s = 2;
+  const auto measure_burst_s = [this](size_t model_count) {
+    start_fleet(model_count);
+    simulation_->run_for(120s);
+    Duration max_latency{};
+    for (const RequestRecord& record : run_scans(names_.front(), 20)) {
+      max_latency = std::max(max_latency, *record.response_time - record.submission_time);
+    }
+    return to_seconds(max_latency);
+  };
+  ASSERT_LE(measure_burst_s(1), 3);
+  EXPECT_LE(measure_burst_s(kPairCount * kModelsPerPair / 2), 3);
+}
+
 TEST_F(PlacementTest, AFullPairGeneratesLittleMoreThanItsScansUse) {
   scenario_.dealer_count = 0;
   scenario_.server.pool_bundle_count = 48;

@@ -33,6 +33,9 @@ class Simulation {
 
   // Publishes a further model. Returns false if the servers refuse it for lack of memory.
   bool publish_model(const std::string& name, ModelKind kind, bool must_activate);
+  // Publishes and activates the model "large", whose shares have the sizes of `transfers`. Returns false if the servers
+  // refuse it.
+  bool publish_large_model(const Transfers& transfers);
   // Starts `fault` now, and schedules its end.
   void start_fault(const Fault& fault);
   // Runs until `condition` holds, a promise is violated or `timeout` has passed. Returns the condition.

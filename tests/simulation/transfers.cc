@@ -34,11 +34,15 @@ model::CompiledModel build_large_model(const Transfers& transfers) {
 
 }  // namespace
 
+bool Simulation::publish_large_model(const Transfers& transfers) {
+  return wait_for_publication([&](Callback<void(bool)> on_done) {
+    vendor_.publish_other_model(build_large_model(transfers), true, std::move(on_done));
+  });
+}
+
 void Simulation::check_transfers(const Transfers& transfers) {
   WireChecker& checker = environment_.checker;
-  if (!wait_for_publication([&](Callback<void(bool)> on_done) {
-        vendor_.publish_other_model(build_large_model(transfers), true, std::move(on_done));
-      })) {
+  if (!publish_large_model(transfers)) {
     checker.report_violation(promise::kProgress, "the servers refused the large model");
     return;
   }

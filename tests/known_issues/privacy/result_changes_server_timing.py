@@ -125,6 +125,11 @@ class Senders:
     def send_http(self, kind):
         assert self.gateway.send_request("/v1/models/masks/infer", self.scan_paths[kind].read_bytes()).status == 200
 
+    def send_awaiting_program(self, kind):
+        for scan_kind in (kind, "reference"):
+            response = self.gateway.send_request("/v1/models/masks/infer", self.scan_paths[scan_kind].read_bytes())
+            assert response.json["status"] == "succeeded"
+
     def send_v2(self, kind):
         headers = {"Inference-Header-Content-Length": len(self.tensor_header)}
         body = self.tensor_header.encode() + self.tensors[kind]
@@ -171,8 +176,9 @@ def measure_interface(name, send_scan, relay):
     kinds = list(IMAGES) * TRIAL_COUNT_PER_KIND
     random.shuffle(kinds)
     trials = {kind: [] for kind in IMAGES}
+    has_next_scan = name in ("study", "infer", "awaiting_program")
     for kind in kinds:
-        trials[kind].append(relay.observe_trial(lambda kind=kind: send_scan(kind), name in ("study", "infer")))
+        trials[kind].append(relay.observe_trial(lambda kind=kind: send_scan(kind), has_next_scan))
     areas = {
         f"{feature}, {kind}": compute_roc_area(
             *([trial[feature] for trial in trials[key]] for key in (kind, "reference"))
