@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from conftest import wait_until
 from pydicom import uid
 from test_gateway_corrections import reject_associations
@@ -27,6 +28,25 @@ def test_erasure_of_a_corrected_result_waits_for_the_pacs(site):
     wait_until(lambda: erase_patient(site, "WRONG").status == 200, 120)
     assert site.receiver.find_retractions(scan)
     check_retraction(site, original)
+
+
+@pytest.mark.parametrize("is_adopted", [True, False])
+def test_erasure_waits_for_a_correction_that_the_pacs_lacks(site, is_adopted):
+    original = site.read_message(scan := site.send_first_image(PatientID="FORMER", AccessionNumber="B1"))
+    order = {"PatientID": "LATER", "AccessionNumber": "B2", "StudyInstanceUID": uid.generate_uid()}
+    site.queue_image(correction := change_scan(scan, **order))
+    request_id = site.find_request(correction)["request_id"]
+    wait_until(lambda: site.find_request(correction)["status"] == "succeeded", 120)
+    response = erase_patient(site, "FORMER")
+    assert response.status == 503, response.json
+    if is_adopted:
+        site.index.move_study(site.study_uid, **order)
+    else:
+        assert site.gateway.send_request(f"/v1/reports/{request_id}/drop", b"").status == 200
+    wait_until(lambda: erase_patient(site, "FORMER").status == 200, 120)
+    if is_adopted:
+        assert site.receiver.find_retractions(scan)
+        check_retraction(site, original)
 
 
 def test_erasure_of_an_uncorrected_result_needs_no_pacs(site):

@@ -9,6 +9,8 @@ A PACS that took 0.7 or 1.5 s to accept an association repeated it in 2 of 4 run
 The output listed the request as unchecked, but its identifiers were gone.
 
 **Fix.** If a request has a sent HL7 message, is corrected or orphaned, and is not yet retracted, a failed recheck fails the erasure with 503. The failed test is unchanged.
+An independent tester of the connectors (a model) saw the same loss when the gateway had a correction before the PACS. The erasure now also fails while that correction's message
+waits, unless it erases the correction too. A drop of that report ends the wait.
 
 | Option | Why it lost |
 |---|---|
@@ -17,4 +19,4 @@ The output listed the request as unchecked, but its identifiers were gone.
 
 **Cost.** Such an erasure waits for the PACS, at most until its request expires.
 
-**Test.** `test_erasure_of_a_corrected_result_waits_for_the_pacs`.
+**Test.** `test_erasure_of_a_corrected_result_waits_for_the_pacs` and `test_erasure_waits_for_a_correction_that_the_pacs_lacks`.

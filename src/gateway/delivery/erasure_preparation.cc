@@ -82,6 +82,30 @@ Status check_corrections_are_rechecked(std::span<const RecheckedRequest> request
   return {};
 }
 
+// The PACS may still adopt a correction whose message waits, and the result of request `id` is then wrong.
+Status check_no_awaited_correction(Transaction& transaction, const std::string& id, std::set<RequestId> skipped_ids) {
+  std::optional<RequestRow> row = load_row(transaction, id);
+  const wire::Delivery* delivery = row && row->stored ? find_delivery(*row->stored, kHl7Destination) : nullptr;
+  if (delivery == nullptr || delivery->former_order_mask() != 0 || row->stored->recheck().is_orphaned() ||
+      row->stored->recheck().is_retracted()) {
+    return {};
+  }
+  while (row && row->stored) {
+    const Result<RequestId> successor_id = RequestId::parse_bytes(row->stored->superseding_id());
+    if (!successor_id.is_ok() || !skipped_ids.insert(*successor_id).second) {
+      break;
+    }
+    row = load_row(transaction, successor_id->to_bytes());
+    if (row && row->reports.contains(std::string(kHl7Destination))) {
+      return make_error(ErrorCode::kUnavailable,
+                        "an HL7 result may need a retraction, but the PACS does not have its correction, request {0}; "
+                        "repeat the erasure once it does, or call POST /v1/reports/{0}/drop",
+                        successor_id->to_hex());
+    }
+  }
+  return {};
+}
+
 Status retract_wrong_results(DeliveryService& delivery_service, SpoolDatabase& database, const SearchResult& matches) {
   std::vector<std::string> ids;
   for (const FoundRequest& match : matches.requests) {
@@ -94,7 +118,18 @@ Status retract_wrong_results(DeliveryService& delivery_service, SpoolDatabase& d
   }
   TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> requests, read_requests(database, ids));
   requests = delivery_service.recheck_requests(std::move(requests), "", /*is_final=*/true);
-  TWINFER_RETURN_IF_ERROR(delivery_service.can_recheck() ? check_corrections_are_rechecked(requests) : Status());
+  if (delivery_service.can_recheck()) {
+    TWINFER_RETURN_IF_ERROR(check_corrections_are_rechecked(requests));
+    const std::vector<RequestId> erased_ids = matches.list_request_ids();
+    for (const RecheckedRequest& request : requests) {
+      if (!request.stored.superseding_id().empty()) {
+        TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+          return check_no_awaited_correction(transaction, request.id.to_bytes(),
+                                             {erased_ids.begin(), erased_ids.end()});
+        }));
+      }
+    }
+  }
   const TimePoint deadline = std::chrono::steady_clock::now() + kErasureRetractionTimeout;
   for (std::span<const std::string> remaining_ids = ids; !remaining_ids.empty();) {
     const auto batch = remaining_ids.first(std::min(kPreparedBatchSize, remaining_ids.size()));

@@ -8,7 +8,7 @@
 namespace twinfer::gateway {
 
 // Adds the requests that hold a match's image under a former patient to `matches`, and retracts the matches' wrong HL7
-// results. kUnavailable if a retraction stays unacknowledged for 10 s, or if a corrected image's recheck fails.
+// results. kUnavailable if a retraction stays unacknowledged for 10 s, or if the PACS has not yet decided one.
 Status prepare_erasure(DeliveryService& delivery_service, SpoolDatabase& database, SearchResult& matches);
 
 }  // namespace twinfer::gateway
