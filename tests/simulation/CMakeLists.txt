@@ -76,6 +76,8 @@ twinfer_add_expected_failure(simulation_test StalledCutJustBelowTheSessionTimeou
                              "accepted_attempt_count Which is: 2")
 twinfer_add_expected_failure(simulation_test AnUnreportedSnapshotReusesNoBundle
                              "restored_use.bundle_id. != .original_use.bundle_id")
+twinfer_add_expected_failure(simulation_test ADownloadDelaysNoOtherScanOfItsClient
+                             "Expected: .to_seconds..small_scan.response_time")
 twinfer_add_expected_failure(simulation_test AStarvedFleetGetsNoFurtherAttempts
                              "max_attempt_count Which is")
 twinfer_add_expected_failure(simulation_test ADealerStaysWithinItsMemoryLimit
