@@ -25,7 +25,7 @@ A developer (a model) went through the [known issues](../docs/known_issues.md) a
 | A server misses a transfer that only servers of 0.3.0 commit | Refuted by reading: it now records the listed owner at that owner's record from any source (`ARestoredServerRecordsTheListedOwnerAtItsPartnersRecord`) |
 | A first share waits 120 s without a new check of the restriction | True, but the other server checks the second share when it has arrived, and a scan needs both. By reading |
 | The pacing takes a queue's delay for the route's | It does, and the next shorter round trip corrects it. By reading |
-| A full server copies and refuses a share every 3 s, and stores an active one at each start | True, and left. It costs warnings, and the pair's other models until the plans are built |
+| A full server copies and refuses a share every 3 s, and stores an active one at each start | The former is [fixed](bugs/refused-share-is-copied-repeatedly.md). The latter is left, and can stop the pair's other models until the plans are built |
 | A short cut ends the session if only the follower's retransmission buffer has overflowed | By reading, true. The clients retry. Not run, and left |
 | A routing pass visits each waiting request for each pair | Not measured, and left |
 | A batch expires on 1 to 2 Mbit/s to 4 pairs | Refuted in the simulator: 20 and 40 scans of 256 KiB all succeed (`ABatchOnAnUplinkOfOneOrTwoMegabitsToFourPairsLosesNoScan`) |

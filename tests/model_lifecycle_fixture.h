@@ -73,6 +73,7 @@ class LifecycleCluster {
     process.store = std::make_unique<model_store::ModelStore>(
         loop_, *process.executor, disks_[index], verifier_, static_cast<Party>(index % 2), process.catalog,
         model_store::ModelStoreLimits{.max_record_count = max_record_count_,
+                                      .check_model = [this](const auto& models) { return check_model_(models); },
                                       .get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }});
     process.service = std::make_unique<model_store::ModelService>(
         loop_, *process.store, endpoint.identity.organisation,
@@ -224,6 +225,7 @@ class LifecycleCluster {
   double transfer_bytes_per_s_ = HUGE_VAL;
   std::vector<TimePoint> preparation_times_{server_count_};
   bool has_bundles_ = true;
+  model_store::ModelCheck check_model_ = model_store::ModelStoreLimits().check_model;
   size_t max_record_count_ = model_store::ModelStoreLimits().max_record_count;
   testing::SeededRandom random_{1};
   testing::SimulatedEventLoop loop_;

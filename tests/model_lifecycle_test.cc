@@ -405,6 +405,24 @@ TEST_F(ModelLifecycleTest, WrongRoleAndWrongPartyAreRefused) {
   EXPECT_THAT(disks_[0]->files, ::testing::ElementsAre(::testing::Key("tiny.claim"), ::testing::Key("tiny.owner")));
 }
 
+TEST_F(ModelLifecycleTest, AShareThatDoesNotFitIsCopiedAgainOnlyRarelyOrAfterADeletion) {
+  publish_versions();
+  size_t refusal_count = 0;
+  check_model_ = [&](const model_store::StoredModels& models) -> Status {
+    refusal_count += models.size() > 1 ? 1 : 0;
+    return models.size() > 1 ? make_error(ErrorCode::kResourceExhausted, "only one version fits") : Status();
+  };
+  replace_disk(0);
+  loop_.run_for(4min);
+  EXPECT_TRUE(is_serving(0, first_));
+  EXPECT_EQ(refusal_count, 1);
+  loop_.run_for(2min);
+  EXPECT_EQ(refusal_count, 2);
+  ASSERT_TRUE(force_retirement(first_).is_ok());
+  loop_.run_for(10s);
+  EXPECT_TRUE(has_share_file(0, second_));
+}
+
 TEST_F(ModelLifecycleTest, AServerExchangesOnlyTheLedgerCopyOfItsCertificatesName) {
   std::vector<std::string> exchanged_names;
   processes_[0]->service->set_server_request_handler([&](const wire::VendorRequest& request, auto on_done) {

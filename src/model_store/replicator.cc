@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRoundInterval = 3s;
 constexpr Duration kRetryInterval = 500ms;
+// Between the copies of a share that does not fit, each of which builds its plan.
+constexpr Duration kRefusedCopyInterval = 5min;
 constexpr Duration kResponseTimeout = 3s;
 constexpr size_t kMaxPendingChunkCount = 4;
 constexpr size_t kCatchUpSourceCount = 8;
@@ -250,16 +252,34 @@ void ModelReplicator::copy_next_item() {
   copy_registers(round_->offered, {round_->source_name});
 }
 
+std::set<std::string> ModelReplicator::list_stored_version_ids() const {
+  wire::ModelInventory own;
+  store_.get_shares().list_versions(own, /*vendor_organisation=*/std::nullopt);
+  std::set<std::string> version_ids;
+  for (const wire::StoredVersion& version : own.versions()) {
+    version_ids.insert(version.version_id());
+  }
+  return version_ids;
+}
+
+void ModelReplicator::expire_refusals() {
+  std::erase_if(refusals_, [this](const auto& entry) {
+    return loop_.get_time() - entry.second.time >= kRefusedCopyInterval ||
+           !std::ranges::includes(list_stored_version_ids(), entry.second.stored_version_ids);
+  });
+}
+
 // A failure ends the round, so a share that fails repeatedly goes last. Otherwise an active version goes first,
 // and a retired one last.
 void ModelReplicator::copy_next_share() {
+  expire_refusals();
   std::map<std::tuple<size_t, bool, bool, ModelVersionId>, const wire::StoredVersion*> candidates;
   wire::ModelInventory own;
   store_.get_records().list_records(own, /*vendor_organisation=*/std::nullopt);
   const std::set<std::string> disputed_names = list_disputed_names(own, round_->offered);
   for (const wire::StoredVersion& version : round_->offered.versions()) {
     const auto version_id = ModelVersionId::parse_bytes(version.version_id());
-    if (version_id.is_ok() && !disputed_names.contains(version.model_name()) &&
+    if (version_id.is_ok() && !refusals_.contains(*version_id) && !disputed_names.contains(version.model_name()) &&
         store_.get_shares().lacks_version(version.model_name(), *version_id) && version.share_byte_count() > 0 &&
         (!version.is_retired() || store_.get_shares().is_retained(version.model_name(), *version_id))) {
       const bool is_active = store_.get_records().is_activated(version.model_name(), *version_id);
@@ -318,6 +338,9 @@ void ModelReplicator::finish_share() {
       round_->version_id, /*vendor_organisation=*/std::nullopt,
       round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
         if (!progress.is_ok()) {
+          if (progress.get_error().code == ErrorCode::kResourceExhausted) {
+            refusals_[round_->version_id] = {loop_.get_time(), list_stored_version_ids()};
+          }
           fail_round(progress.get_error());
           return;
         }

@@ -41,6 +41,12 @@ class ModelReplicator {
     Lifetime lifetime;
   };
 
+  // Of a complete copy, by the memory check.
+  struct Refusal {
+    TimePoint time;
+    std::set<std::string> stored_version_ids;
+  };
+
   struct CatchUp {
     std::map<size_t, std::unique_ptr<transport::ModelStoreLink>> links;  // Those that have not answered.
     std::set<std::string> seen_records;
@@ -60,6 +66,9 @@ class ModelReplicator {
   void fail_round(const Error& error);
   void compare_inventories(const wire::ModelInventory& own, const wire::ModelInventory& offered);
   void copy_next_item();
+  std::set<std::string> list_stored_version_ids() const;
+  // Forgets each refusal that is old, or since which a stored version has been deleted.
+  void expire_refusals();
   void copy_next_share();
   void copy_share(const std::string& model_name, ModelVersionId version_id, size_t byte_count);
   void request_chunks();
@@ -77,6 +86,7 @@ class ModelReplicator {
   std::set<std::string> copied_source_names_;  // Since the start: the servers whose ballots are copied.
   std::unique_ptr<Round> round_;
   std::map<ModelVersionId, size_t> failure_counts_;  // Of the copies that have not succeeded.
+  std::map<ModelVersionId, Refusal> refusals_;
   Lifetime lifetime_;
 };
 
