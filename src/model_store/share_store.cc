@@ -453,9 +453,10 @@ void ShareStore::finish_upload(ModelVersionId version_id, std::optional<std::str
 
 void ShareStore::commit_share(LoadedShare share, ProgressCallback on_done) {
   const ModelVersionId version_id = share.model->version->id;
+  const bool is_provisional = share.is_provisional;
   deleted_version_ids_.erase(version_id);
   queue_.run_on_disk(
-      [version_id, is_provisional = share.is_provisional](ModelDisk& disk) -> Status {
+      [version_id, is_provisional](ModelDisk& disk) -> Status {
         TWINFER_RETURN_IF_ERROR(is_provisional ? replace_file(disk, get_provisional_marker_name(version_id), "")
                                                : Status());
         return disk.commit_file(get_partial_name(version_id), get_share_name(version_id));
