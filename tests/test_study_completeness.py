@@ -17,7 +17,6 @@ from pydicom import Dataset, uid
 from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelGet, StudyRootQueryRetrieveInformationModelMove
 from small_models import ACCEPT_EVERY_IMAGE, compile_linear_model
 from spot_model import FINDING_FLAGS, compile_spot_model
-from test_compiler_limits import KNOWN_ISSUE, check_promise
 from test_study import list_arguments, read_rows
 from test_study_from_pacs import is_in_range
 
@@ -160,11 +159,17 @@ def test_limit_that_a_split_day_shows_applies_to_series(run_pacs_study):
     assert "further series may be missing" in result.stderr
 
 
-@KNOWN_ISSUE
-def test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit(run_pacs_study):
-    result = run_pacs_study(ScriptedPacs(create_series_of_one_study(4), 3), "--study-dates", DATE)
-    assert len(result.rows) == 3
-    check_promise(result.returncode == 1, "the fourth series has no row")
+@pytest.mark.parametrize("has_other_class", [False, True])
+def test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit(run_pacs_study, has_other_class):
+    """The study proposes no context for the CT series, whose transfer thus fails."""
+    scans = create_series_of_one_study(4)
+    if has_other_class:
+        scans[1].Modality, scans[1].SOPClassUID = "CT", uid.CTImageStorage
+    result = run_pacs_study(ScriptedPacs(scans, 3), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (1, 3 - has_other_class)
+    assert "sends 4 series of a study, but lists only 3" in result.stderr
+    result = run_pacs_study(ScriptedPacs(scans), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (0, 4 - has_other_class), result.stderr
 
 
 def test_instance_may_follow_its_move_and_come_from_another_title(run_pacs_study):
@@ -240,6 +245,28 @@ def test_failed_retrieval_of_a_series_confirms_no_listing(run_pacs_study):
     result = run_pacs_study(RefusingPacs(scans, image_limit=2), "--study-dates", DATE)
     assert (result.returncode, len(result.rows)) == (1, 2)
     assert "status A702, so its listing may be truncated" in result.stderr
+
+
+def test_partial_retrieval_of_a_series_confirms_no_listing(run_pacs_study):
+    class AbortingPacs(ScriptedPacs):
+        def handle_get(self, event):
+            is_series = event.identifier.QueryRetrieveLevel == "SERIES"
+            yield from (1, (0xFF00, self.scans[0])) if is_series else super().handle_get(event)
+
+    scans = [create_scan(StudyDate=DATE, StudyInstanceUID="2.25.1", SeriesInstanceUID="2.25.2") for _ in range(3)]
+    result = run_pacs_study(AbortingPacs(scans, image_limit=2), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (1, 2)
+    assert "their retrieval lacks 1 of the 2" in result.stderr
+
+
+@pytest.mark.parametrize("image_limit", [None, 2])
+def test_deflated_instances_show_the_completeness_of_a_series(run_pacs_study, image_limit):
+    scans = [create_scan(StudyDate=DATE, StudyInstanceUID="2.25.1", SeriesInstanceUID="2.25.2") for _ in range(3)]
+    for scan in scans:
+        scan.file_meta.TransferSyntaxUID = uid.DeflatedExplicitVRLittleEndian
+    result = run_pacs_study(ScriptedPacs(scans, image_limit=image_limit), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == ((1, 2) if image_limit else (0, 3)), result.stderr
+    assert ("sends 3 images of a series" in result.stderr) == bool(image_limit)
 
 
 def test_minimal_result_has_the_scores_without_the_maps(gateway):

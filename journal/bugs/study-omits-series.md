@@ -28,8 +28,12 @@ A reviewer of the known issues (a model) noted that last case. Of four images of
 - A day whose parts have more studies than its answer now shows the limit, which the series' listings are then checked against.
 - A refused query for a study's count no longer fails its listing. That query had broken the script `refused_day_is_not_split`, whose PACS answers only queries with a Study Time.
 
-**Open.** A study with more series than the limit, in an archive with fewer studies than that. Its answers equal those of a smaller archive, and only the retrieval of whole studies, with their CT series, would differ.
-Failing whenever no larger answer is known would fail every small archive without counts.
+- An independent tester of the compiler and `study` (a model) ended a queued transfer after its first instance, which confirmed the listing. Now each listed instance must arrive. A deflated instance hid its UIDs,
+  so its series failed and its C-MOVE gave no image; its start is now inflated.
+- A study with more series than the limit, in an archive with fewer studies than that, gave the answers of a smaller archive. So a listing of several series that is the largest answer so far is compared with a retrieval
+  of its whole study. Only an archive with no more studies than that pays for it. The other modalities' classes are not proposed for C-GET, so their failed transfers are accepted if each selected series arrives.
 
-**Tests.** `test_truncated_images_fail_without_counts_or_a_known_limit`, `test_limit_that_a_split_day_shows_applies_to_series`, and the expected failure
-`test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit`.
+**Refuted.** A resumed study keeps a row if the PACS corrects one image, but still answers with the study's former patient and order. The PACS then files the image under those, and the manual promises a new row for a changed study.
+
+**Tests.** `test_truncated_images_fail_without_counts_or_a_known_limit`, `test_limit_that_a_split_day_shows_applies_to_series`, `test_partial_retrieval_of_a_series_confirms_no_listing`,
+`test_deflated_instances_show_the_completeness_of_a_series` and `test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit`.

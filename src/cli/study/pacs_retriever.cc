@@ -1,8 +1,10 @@
 #include "cli/study/pacs_retriever.h"
 
 #include <absl/strings/ascii.h>
+#include <dcmtk/dcmdata/dcistrmb.h>
 #include <dcmtk/dcmdata/dcuid.h>
 
+#include "gateway/dicom/instance_buffer.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::cli {
@@ -11,6 +13,7 @@ namespace {
 // An archive may first recall an old image from slower storage.
 constexpr std::chrono::seconds kPacsResponseTimeout(300);
 constexpr size_t kMaxStudyMatchCount = 100'000;
+constexpr size_t kMaxInflatedBytes = size_t{16} << 20;
 
 // The values of the elements with `tag` and the VR UI, in any uncompressed encoding of a data set. It only searches for
 // the tag's bytes, so it also finds those within sequences.
@@ -34,6 +37,20 @@ std::set<std::string> find_uid_values(std::string_view contents, const DcmTagKey
     }
   }
   return values;
+}
+
+// The start of a deflated file's data set, which has its UIDs.
+std::optional<std::string> inflate_dataset(std::string_view contents) {
+  const std::string header = gateway::format_file_header(UID_DeflatedExplicitVRLittleEndianTransferSyntax);
+  if (!contents.starts_with(header)) {
+    return std::nullopt;
+  }
+  DcmInputBufferStream stream;
+  stream.setBuffer(contents.data() + header.size(), offile_off_t(contents.size() - header.size()));
+  stream.setEos();
+  std::string dataset(kMaxInflatedBytes, '\0');
+  dataset.resize(stream.installCompressionFilter(ESC_zlib).good() ? stream.read(dataset.data(), kMaxInflatedBytes) : 0);
+  return dataset;
 }
 
 }  // namespace
@@ -118,52 +135,80 @@ Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
                     *status == STATUS_MOVE_Refused_MoveDestinationUnknown ? ": it does not know --ae-title" : "");
 }
 
-Status PacsRetriever::SeriesCheck::get_verdict() const {
-  if (has_unlisted_instance) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the PACS sends {} images of a series, but lists only {}; raise its limit", instance_count,
-                      listed_uids.size());
+bool PacsRetriever::ListingCheck::add_instance(std::string_view contents) {
+  const std::set<std::string> parent_uids =
+      find_uid_values(contents, is_study() ? DCM_StudyInstanceUID : DCM_SeriesInstanceUID);
+  const std::set<std::string> uids = find_uid_values(contents, is_study() ? DCM_SeriesInstanceUID : DCM_SOPInstanceUID);
+  if (!parent_uids.empty() && !parent_uids.contains(is_study() ? listing.study_uid : listing.series_uid)) {
+    return false;
   }
-  return instance_count > 0 ? Status()
-                            : Error{ErrorCode::kFailedPrecondition,
-                                    "the PACS neither counts nor sends a series, so its listing may be truncated"};
+  bool is_listed = false;
+  for (const std::string& uid : uids) {
+    missing_uids.erase(uid);
+    is_listed |= listing.selected_uids.contains(uid) || listing.other_uids.contains(uid);
+  }
+  if (!is_listed) {
+    unlisted_uids.insert(uids.empty() ? "" : *uids.begin());
+  }
+  return true;
 }
 
-Status PacsRetriever::check_series(const PacsImage& image, std::set<std::string> listed_uids) {
-  TWINFER_RETURN_IF_ERROR(propose_storage_class(image.sop_class_uid));
-  const std::string& study_uid = image.uids.study_instance_uid;
-  const std::string& series_uid = image.uids.series_instance_uid;
+Status PacsRetriever::ListingCheck::get_verdict() const {
+  const char* members = is_study() ? "series of a study" : "images of a series";
+  const size_t listed_count = listing.selected_uids.size() + listing.other_uids.size();
+  if (!unlisted_uids.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the PACS sends {} {}, but lists only {}; raise its limit",
+                      listed_count + unlisted_uids.size(), members, listed_count);
+  }
+  return missing_uids.empty() ? Status()
+                              : make_error(ErrorCode::kFailedPrecondition,
+                                           "the PACS counts no {}, and their retrieval lacks {} of the {} that it "
+                                           "lists, so that listing may be truncated",
+                                           members, missing_uids.size(), listed_count);
+}
+
+Status PacsRetriever::check_listing(const UnconfirmedListing& listing) {
+  TWINFER_RETURN_IF_ERROR(propose_storage_class(listing.sop_class_uid));
+  const bool is_study = listing.series_uid.empty();
+  const std::string subject = is_study ? "study " + listing.study_uid : "series " + listing.series_uid;
+  gateway::QueryKeys keys = {{DCM_StudyInstanceUID, listing.study_uid}};
+  if (!is_study) {
+    keys.emplace_back(DCM_SeriesInstanceUID, listing.series_uid);
+  }
   std::unique_lock lock(mutex_);
-  const SeriesCheck& check = series_checks_[series_uid] = {std::move(listed_uids)};
+  const ListingCheck& check = listing_checks_[subject] = {listing};
   lock.unlock();
-  const Result<Uint16> status =
-      send_retrieval("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, series_uid}});
+  const Result<Uint16> status = send_retrieval(is_study ? "STUDY" : "SERIES", keys);
   lock.lock();
-  const bool has_succeeded = status.is_ok() && *status == STATUS_Success;
-  if (has_succeeded && options_.move_address && !check.has_all_instances()) {
+  // The classes of the other modalities are not proposed, so their transfers fail.
+  const bool has_succeeded =
+      status.is_ok() &&
+      (*status == STATUS_Success ||
+       (!listing.other_uids.empty() && (*status == STATUS_GET_Warning_SubOperationsCompleteOneOrMoreFailures ||
+                                        *status == STATUS_GET_Refused_OutOfResourcesSubOperations)));
+  if (has_succeeded && options_.move_address && !check.missing_uids.empty()) {
     return {};
   }
   Status verdict = check.get_verdict();
-  series_checks_.erase(series_uid);
+  listing_checks_.erase(subject);
   TWINFER_RETURN_IF_ERROR(status);
-  return has_succeeded
-             ? verdict
-             : make_error(ErrorCode::kFailedPrecondition,
-                          "the PACS counts no images, and has ended a series' retrieval with status {:04X}, so "
-                          "its listing may be truncated",
-                          *status);
+  return has_succeeded ? verdict
+                       : make_error(ErrorCode::kFailedPrecondition,
+                                    "the PACS returns no count, and has ended the retrieval of {} with status {:04X}, "
+                                    "so its listing may be truncated",
+                                    subject, *status);
 }
 
-std::map<std::string, Status> PacsRetriever::finish_series_checks() {
+std::map<std::string, Status> PacsRetriever::finish_listing_checks() {
   std::unique_lock lock(mutex_);
-  const auto is_undecided = [](const auto& entry) { return !entry.second.has_unlisted_instance; };
+  const auto is_undecided = [](const auto& entry) { return entry.second.unlisted_uids.empty(); };
   // An unlisted instance may be the last one, and as late as any other.
-  while (std::ranges::any_of(series_checks_, is_undecided) &&
+  while (std::ranges::any_of(listing_checks_, is_undecided) &&
          instance_arrival_.wait_for(lock, options_.store_timeout) == std::cv_status::no_timeout) {
   }
   std::map<std::string, Status> verdicts;
-  for (const auto& [series_uid, check] : series_checks_) {
-    verdicts[series_uid] = check.get_verdict();
+  for (const auto& [subject, check] : listing_checks_) {
+    verdicts[subject] = check.get_verdict();
   }
   return verdicts;
 }
@@ -179,35 +224,33 @@ Result<Uint16> PacsRetriever::send_retrieval(const char* level, const gateway::Q
 
 // Two instances are an error, so further ones need no memory.
 bool PacsRetriever::add_instance(Result<std::string> file) {
-  const std::string_view contents = file.is_ok() ? *file : std::string_view();
+  const std::string_view file_contents = file.is_ok() ? *file : std::string_view();
+  const std::optional<std::string> dataset = inflate_dataset(file_contents);
+  const std::string_view contents = dataset ? *dataset : file_contents;
   const std::scoped_lock lock(mutex_);
-  const std::set<std::string> instance_uids = options_.move_address || !series_checks_.empty()
-                                                  ? find_uid_values(contents, DCM_SOPInstanceUID)
-                                                  : std::set<std::string>();
+  const std::set<std::string> instance_uids =
+      options_.move_address ? find_uid_values(contents, DCM_SOPInstanceUID) : std::set<std::string>();
   // A late instance of an earlier C-MOVE is not this one's. Only a decoder process parses it, and checks the UID again.
   const bool is_requested =
       instances_ && (!options_.move_address || !file.is_ok() ||
                      (instance_uids.empty() ? contents.find(requested_uid_) != std::string_view::npos
                                             : instance_uids.contains(requested_uid_)));
   const bool is_repeated = is_requested && options_.move_address && file.is_ok() && !instances_->empty() &&
-                           instances_->front().is_ok() && *instances_->front() == contents;
+                           instances_->front().is_ok() && *instances_->front() == file_contents;
   if (is_requested && !is_repeated && instances_->size() < 2) {
     instances_->push_back(std::move(file));
     instance_arrival_.notify_one();
     return true;
   }
   // A PACS that queues its transfers may stop at a refusal.
-  for (const std::string& series_uid : find_uid_values(contents, DCM_SeriesInstanceUID)) {
-    if (const auto entry = series_checks_.find(series_uid); entry != series_checks_.end()) {
-      SeriesCheck& check = entry->second;
-      ++check.instance_count;
-      check.has_unlisted_instance |=
-          std::ranges::none_of(instance_uids, [&](const std::string& uid) { return check.listed_uids.contains(uid); });
-      instance_arrival_.notify_one();
-      return true;
-    }
+  bool is_checked = false;
+  for (auto& [subject, check] : listing_checks_) {
+    is_checked |= check.add_instance(contents);
   }
-  return is_repeated;
+  if (is_checked) {
+    instance_arrival_.notify_one();
+  }
+  return is_repeated || is_checked;
 }
 
 gateway::StoreOutcome PacsRetriever::submit_instance(std::string_view file_contents, const gateway::Claimant&,

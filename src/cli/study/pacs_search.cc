@@ -278,15 +278,15 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
       find_with_count("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}},
                       DCM_NumberOfSeriesRelatedInstances));
   const auto get_date = [&] { return studies.empty() ? "" : get_study_date(*studies[0]); };
-  StudyListing listing = {
-      .completeness = check_listing(send_query, series, "series",
-                                    studies.empty() ? "" : get_string(*studies[0], DCM_NumberOfStudyRelatedSeries),
-                                    get_date, limit)};
+  const std::string series_count = studies.empty() ? "" : get_string(*studies[0], DCM_NumberOfStudyRelatedSeries);
+  StudyListing listing = {.completeness = check_listing(send_query, series, "series", series_count, get_date, limit)};
+  UnconfirmedListing study = {study_uid};
   for (const std::unique_ptr<DcmDataset>& match : series) {
     const std::string series_uid = get_string(*match, DCM_SeriesInstanceUID);
     const std::string modality = absl::AsciiStrToUpper(get_string(*match, DCM_Modality));
     if (!modality.empty() && !imaging::contains_any_term(modalities, {modality})) {
       listing.skipped_series[series_uid] = modality;
+      study.other_uids.insert(series_uid);
       continue;
     }
     TWINFER_ASSIGN_OR_RETURN(const QueryMatches instances, find_all_matches(send_query, "IMAGE",
@@ -300,10 +300,13 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
           check_listing(send_query, instances, "images of a series", declared_count, get_date, limit);
     }
     if (parse_declared_count(declared_count) == 0 && instances.size() >= std::max<size_t>(limit.max_image_count, 2)) {
+      UnconfirmedListing& unconfirmed = listing.unconfirmed_listings.emplace_back(
+          UnconfirmedListing{study_uid, series_uid, get_string(*instances[0], DCM_SOPClassUID)});
       for (const std::unique_ptr<DcmDataset>& instance : instances) {
-        listing.unconfirmed_series[series_uid].insert(get_string(*instance, DCM_SOPInstanceUID));
+        unconfirmed.selected_uids.insert(get_string(*instance, DCM_SOPInstanceUID));
       }
     }
+    (instances.empty() ? study.other_uids : study.selected_uids).insert(series_uid);
     limit.max_image_count = std::max(limit.max_image_count, instances.size());
     for (const std::unique_ptr<DcmDataset>& instance : instances) {
       listing.images.push_back(
@@ -314,6 +317,13 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
       }
     }
   }
+  // Only an archive with no more studies than this one has series gives no larger answer.
+  if (parse_declared_count(series_count) == 0 &&
+      series.size() >= std::max<size_t>({limit.max_match_count, limit.max_series_count, 2})) {
+    study.sop_class_uid = listing.images.empty() ? "" : listing.images[0].sop_class_uid;
+    listing.unconfirmed_listings.push_back(std::move(study));
+  }
+  limit.max_series_count = std::max(limit.max_series_count, series.size());
   return listing;
 }
 
