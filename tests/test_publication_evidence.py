@@ -232,6 +232,10 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
         ("first_layer", "the first layer's weights from the heat map"),
         ("single_filter", "the first layer's weights from the heat map"),
         ("first_activation", "the first layer's weights from the heat map"),
+        ("first_channel", "the first layer's weights from the heat map"),
+        ("first_layer_after_resize", "the first layer's weights from the heat map"),
+        ("dense_features", "the weights between the 8 channels of the heat map"),
+        ("features_before_leaky_relu", "the weights between the 8 channels of the heat map"),
         ("features", "the weights between the 8 channels of the heat map"),
         ("smaller_features", "the weights between the 8 channels of the heat map"),
         ("larger_features", "the weights between the 8 channels of the heat map"),
@@ -242,7 +246,12 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
 def test_heat_map_that_reveals_weights_is_refused(form, expected_message, publish_remotely, compile_model, tmp_path):
     builder = GraphBuilder()
     filter_count = 1 if form == "single_filter" else 2
-    maps = dict.fromkeys(["first_layer", "single_filter"], builder.add_convolution("image", filter_count, 1, 3, 3))
+    image = "image"
+    if form == "first_layer_after_resize":
+        image = builder.add_node("Resize", image, "", builder.add_constant([1, 1, 0.5, 0.5]), mode="linear")
+        image = builder.add_node("Clip", image, builder.add_constant(0.05), builder.add_constant(0.95))
+    first_layer = builder.add_convolution(image, filter_count, 1, 3, 3)
+    maps = dict.fromkeys(["first_layer", "single_filter", "first_layer_after_resize"], first_layer)
     maps["first_activation"] = builder.add_node("Relu", maps["first_layer"])
     maps["features"] = builder.add_node(
         "Relu", builder.add_convolution(maps["first_activation"], 8, filter_count, 3, 3)
@@ -252,6 +261,17 @@ def test_heat_map_that_reveals_weights_is_refused(form, expected_message, publis
         maps[form] = builder.add_node("Resize", maps["features"], "", scales, mode="linear")
     elif form == "attention":
         maps["attention"] = builder.add_convolution(maps["features"], 1, 8, 1, 1)
+    elif form == "first_channel":
+        maps[form] = builder.add_slice(maps["first_activation"], 0, 1)
+    elif form == "dense_features":
+        parts = [builder.add_convolution(maps["features"], 4, 8, 1, 1)]
+        activations = builder.add_node("Relu", builder.add_normalization(parts[0], 4))
+        parts.append(builder.add_convolution(activations, 4, 4, 1, 1))
+        maps[form] = builder.add_normalization(builder.add_node("Concat", *parts, axis=1))
+        maps["features"] = builder.add_node("Relu", maps[form])
+    elif form == "features_before_leaky_relu":
+        maps[form] = builder.add_convolution(maps["features"], 8, 8, 1, 1)
+        maps["features"] = builder.add_node("LeakyRelu", maps[form])
     outputs = [builder.add_classifier(maps["features"]), *([maps[form]] if form in maps else [])]
     assert (
         expected_message in compile_model(builder.save_model(tmp_path / "model.onnx", *outputs), "--heat-maps").stdout

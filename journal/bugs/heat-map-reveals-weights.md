@@ -12,6 +12,10 @@ scan, or separates another output from a heat map with more channels than there 
 An independent tester of scores (a model) passed the first version with a Resize of the features, and recovered the weights to 0.01. So a convolution of each channel by itself is no layer, and a sum of one tensor's selections reveals it.
 That let a first layer with one filter pass, as another tester (a model) showed, so a window over the scan itself counts.
 
+An independent tester of the compiler (a model) passed that with one channel of the first layer, with a Resize and a Clip before it, and with a DenseNet's last BatchNormalization, of which the rewrites give the map its own copy.
+So a selection of channels is no layer, and the first layer is sought with and without a window over the scan. An output also follows the features if it is one layer further than they are from their non-linear sources,
+and that layer has their channel count. That can refuse a separate head of equal width.
+
 **Rejected.** A refusal in the compiler: trials have two or three layers, and no hospital gets their maps. A flag that overrides it: it would become the first answer to the refusal.
 
 **Limit.** Versions that are already published stay. Deeper maps, like scores, still help to train a copy.

@@ -7,7 +7,7 @@
 namespace twinfer::model {
 
 Status check_publishable_model(const CompiledModel& model) {
-  TWINFER_RETURN_IF_ERROR(check_weight_exposure(model.manifest));
+  TWINFER_RETURN_IF_ERROR(check_weight_exposure(model));
   const ValidationRecord& record = model.validation;
   std::vector<std::string> flags;
   if (record.calibration_image_count < kMinCalibrationImageCount) {

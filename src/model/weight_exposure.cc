@@ -1,6 +1,7 @@
 #include "model/weight_exposure.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 namespace twinfer::model {
@@ -34,25 +35,82 @@ bool is_nonlinear_node(const Node& node) {
          std::holds_alternative<MaxPool>(node.operation) || std::holds_alternative<Product>(node.operation);
 }
 
-// Indexed by node.
-std::vector<WeightDepth> compute_weight_depths(const Program& program, TensorIndex source) {
+// A convolution with at most one weight per output channel only selects and scales channels.
+bool is_channel_selection(const CompiledModel& model, TensorIndex index) {
+  const Program& program = model.manifest.program;
+  const Node& node = program.nodes[index];
+  return program.nodes[node.inputs[0]].shape.channel_count > 1 &&
+         std::cmp_less_equal(std::ranges::count_if(model.parameters[index].weights, std::identity()),
+                             node.shape.channel_count);
+}
+
+// Indexed by node. `is_layer` gets a node's index and its inputs' depth.
+std::vector<WeightDepth> compute_weight_depths(const Program& program, const std::set<TensorIndex>& sources,
+                                               const std::function<bool(TensorIndex, WeightDepth)>& is_layer) {
   std::vector<WeightDepth> depths;
   for (const Node& node : program.nodes) {
     WeightDepth depth = {depths.empty() ? kUnknownDepth : 0};
     for (const TensorIndex input : node.inputs) {
       depth = std::max(depth, depths[input]);
     }
-    // A first layer with one filter is a convolution of each channel by itself too.
-    const auto* convolution = std::get_if<Convolution>(&node.operation);
-    const bool filters_scan = source == 0 && depth.layer_count == 0 && convolution != nullptr &&
-                              convolution->window.rows.size * convolution->window.columns.size > 1;
-    if (filters_scan || is_weight_layer(program, node)) {
+    if (is_layer(depths.size(), depth)) {
       depth = {depth.layer_count + (depth.is_linear ? 0 : 1), true};
     }
     depth.is_linear &= !is_nonlinear_node(node);
-    depths.push_back(depths.size() == source ? WeightDepth() : depth);
+    depths.push_back(sources.contains(depths.size()) ? WeightDepth() : depth);
   }
   return depths;
+}
+
+// A window over each channel of the scan may be a first layer with one filter, or a resize or a blur before it.
+bool follows_first_layer(const CompiledModel& model, TensorIndex tensor) {
+  const Program& program = model.manifest.program;
+  return std::ranges::any_of(std::array{false, true}, [&](bool counts_scan_filter) {
+    const std::vector<WeightDepth> depths =
+        compute_weight_depths(program, {0}, [&](TensorIndex index, WeightDepth depth) {
+          const Node& node = program.nodes[index];
+          const auto* convolution = std::get_if<Convolution>(&node.operation);
+          const bool filters_scan = depth.layer_count == 0 && convolution != nullptr &&
+                                    convolution->window.rows.size * convolution->window.columns.size > 1;
+          return (counts_scan_filter && filters_scan) ||
+                 (is_weight_layer(program, node) && !is_channel_selection(model, index));
+        });
+    return depths[tensor].layer_count == 1 && std::ranges::max(depths).layer_count > 1;
+  });
+}
+
+// The scan or the non-linear nodes of which `tensor` is a linear function.
+std::set<TensorIndex> find_linear_sources(const Program& program, TensorIndex tensor) {
+  std::set<TensorIndex> sources = {tensor};
+  for (TensorIndex index = tensor; index > 0; --index) {
+    if (!is_nonlinear_node(program.nodes[index]) && sources.erase(index) > 0) {
+      sources.insert(program.nodes[index].inputs.begin(), program.nodes[index].inputs.end());
+    }
+  }
+  return sources;
+}
+
+// The output that one layer of weights separates from `features`, if any. The compiler may have given that output its
+// own copy of the linear nodes before `features`, so it also counts if it is one such layer further from their sources.
+std::optional<size_t> find_next_output(const Program& program, TensorIndex features) {
+  const auto is_layer = [&](TensorIndex index, WeightDepth) { return is_weight_layer(program, program.nodes[index]); };
+  const std::vector<WeightDepth> depths = compute_weight_depths(program, {features}, is_layer);
+  const std::vector<WeightDepth> source_depths =
+      compute_weight_depths(program, find_linear_sources(program, features), is_layer);
+  const size_t next_count = source_depths[features].layer_count + 1;
+  bool has_next_layer = false;
+  for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
+    has_next_layer |= is_layer(index, {}) && source_depths[index].layer_count == next_count &&
+                      program.nodes[program.nodes[index].inputs[0]].shape.channel_count ==
+                          program.nodes[features].shape.channel_count;
+  }
+  for (size_t index = 0; index < program.outputs.size(); ++index) {
+    const TensorIndex tensor = program.outputs[index].tensor;
+    if (depths[tensor].layer_count == 1 || (has_next_layer && source_depths[tensor].layer_count == next_count)) {
+      return index;
+    }
+  }
+  return std::nullopt;
 }
 
 // Indexed by node: the last layer of weights, or merge of different tensors, of which it is a function.
@@ -72,9 +130,9 @@ std::vector<TensorIndex> find_revealed_tensors(const Program& program) {
 
 }  // namespace
 
-Status check_weight_exposure(const Manifest& manifest) {
+Status check_weight_exposure(const CompiledModel& model) {
+  const Manifest& manifest = model.manifest;
   const Program& program = manifest.program;
-  const std::vector<WeightDepth> scan_depths = compute_weight_depths(program, 0);
   const std::vector<TensorIndex> revealed_tensors = find_revealed_tensors(program);
   for (size_t index = 0; index < program.outputs.size(); ++index) {
     const OutputDescription& map = manifest.outputs[index];
@@ -82,7 +140,7 @@ Status check_weight_exposure(const Manifest& manifest) {
     if (map.map_labels.empty() || map.is_mask) {
       continue;
     }
-    if (scan_depths[tensor].layer_count == 1 && std::ranges::max(scan_depths).layer_count > 1) {
+    if (follows_first_layer(model, tensor)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a hospital could solve for the first layer's weights from the heat map '{}'. Export the graph "
                         "without that output",
@@ -91,14 +149,11 @@ Status check_weight_exposure(const Manifest& manifest) {
     if (map.map_labels.size() <= std::max<size_t>(manifest.labels.size(), 1)) {
       continue;
     }
-    const std::vector<WeightDepth> depths = compute_weight_depths(program, revealed_tensors[tensor]);
-    for (size_t other_index = 0; other_index < program.outputs.size(); ++other_index) {
-      if (depths[program.outputs[other_index].tensor].layer_count == 1) {
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "a hospital could solve for the weights between the {} channels of the heat map '{}' and the "
-                          "output '{}'. Export the graph without that map",
-                          map.map_labels.size(), map.name, manifest.outputs[other_index].name);
-      }
+    if (const std::optional<size_t> other_index = find_next_output(program, revealed_tensors[tensor])) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "a hospital could solve for the weights between the {} channels of the heat map '{}' and the "
+                        "output '{}'. Export the graph without that map",
+                        map.map_labels.size(), map.name, manifest.outputs[*other_index].name);
     }
   }
   return {};

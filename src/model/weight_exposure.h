@@ -6,7 +6,7 @@
 namespace twinfer::model {
 
 // Fails if only one layer of weights separates a heat map from the scan in a deeper network, or separates another
-// output from a heat map with more channels than the model has scores. Requires a valid manifest.
-Status check_weight_exposure(const Manifest& manifest);
+// output from a heat map with more channels than the model has scores. Requires a valid model.
+Status check_weight_exposure(const CompiledModel& model);
 
 }  // namespace twinfer::model
