@@ -121,7 +121,7 @@ def positive_scans(healthy_scans, tmp_path_factory):
 
 @pytest.fixture
 def evaluate_scans(run_twinfer, positive_scans, tmp_path):
-    def compute_results(path):
+    def compute_results(path, scored_count=None):
         """Returns, for each scan, the result of `twinfer reference` and ONNX Runtime's outputs by name."""
         session = create_session(path)
         names = [output.name for output in session.get_outputs()]
@@ -129,8 +129,8 @@ def evaluate_scans(run_twinfer, positive_scans, tmp_path):
         tensors = [np.asarray(Image.open(scan), np.float32)[None, None] / 255 for scan in positive_scans]
         outputs = [dict(zip(names, session.run(None, {"image": tensor}), strict=True)) for tensor in tensors]
         results = [json.loads(line) for line in lines]
-        assert not any(result["is_out_of_range"] for result in results)
-        return list(zip(results, outputs, strict=True))
+        assert not any(result["is_out_of_range"] for result in results[:scored_count])
+        return [pair for pair in zip(results, outputs, strict=True) if not pair[0]["is_out_of_range"]]
 
     return compute_results
 
@@ -200,6 +200,35 @@ def test_clip_that_calibration_never_opens_hides_no_error(
     assert np.ptp([outputs[output].max() for _, outputs in results]) == 1
     for result, outputs in results:
         np.testing.assert_allclose(list(result["masks"].values()), outputs[output][0], rtol=0, atol=TOLERANCE)
+
+
+@pytest.mark.parametrize("activation", ["Relu", "HardSwish"])
+@pytest.mark.parametrize("layer_count", [1, 2])
+def test_hidden_unit_that_calibration_never_activates_is_accurate(
+    activation, layer_count, compile_model, evaluate_scans, healthy_scans, tmp_path
+):
+    builder = DetectorBuilder(0)
+    features = builder.add_features("image")
+    maximum = builder.add_node("GlobalMaxPool", builder.add_logits(features, 1, 4))
+    means = builder.add_node("GlobalAveragePool", features)
+    hidden = builder.add_node("Flatten", builder.add_node("Concat", maximum, means, axis=1))
+    for _ in range(layer_count):
+        hidden = builder.add_node(activation, builder.add_node("MatMul", hidden, builder.add_constant(np.eye(2))))
+    output = builder.add_node("Sigmoid", builder.add_node("Gemm", hidden, *map(builder.add_constant, ([[1], [1]], -4))))
+    path = builder.save_model(tmp_path / "model.onnx", output)
+    compile_model(path, activation=None, calibration=healthy_scans[0].parent)
+    results = evaluate_scans(path, scored_count=15)  # The unit has no limit, so the last scan may exceed its range.
+    assert np.ptp([outputs[output] for _, outputs in results]) > 0.5
+    for result, outputs in results:
+        np.testing.assert_allclose(list(result["scores"].values()), outputs[output][0], rtol=0, atol=TOLERANCE)
+
+
+def test_relu_that_calibration_never_activates_hides_no_unreachable_tolerance(get_refusal, healthy_scans, tmp_path):
+    builder = DetectorBuilder(0)
+    maximum = builder.add_node("GlobalMaxPool", builder.add_logits(builder.add_features("image"), 1, 64))
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_node("Relu", builder.add_node("Flatten", maximum)))
+    message = get_refusal(path, "--tolerance", "0.001", activation="none", calibration=healthy_scans[0].parent)
+    assert "Raise the tolerance" in message
 
 
 @KNOWN_ISSUE

@@ -85,9 +85,15 @@ Result<Peaks> measure_peaks(const Graph& graph, const CalibrationInputs& inputs,
     }
   }
   run_evaluations(graph, 1, inputs.count - original_count, [&](size_t index) { measure_scan(original_count + index); });
+  const std::vector<ChannelVector> calibrated_peaks = peaks.channels;
+  limits.setConstant(INFINITY);
+  if (const std::vector<DecisionNode> activations = list_inner_head_activations(graph); !activations.empty()) {
+    run_evaluations(graph, 1, original_count, [&](size_t scan) {
+      measure_tensors(scan, evaluate_with_active_channels(graph, activations, inputs.create_input(scan),
+                                                          calibrated_peaks, kMinInputFraction));
+    });
+  }
   if (const std::vector<DecisionNode> decisions = find_decision_nodes(graph); !decisions.empty()) {
-    const std::vector<ChannelVector> calibrated_peaks = peaks.channels;
-    limits.setConstant(INFINITY);
     run_evaluations(graph, 1, original_count, [&](size_t scan) {
       const Matrix input = inputs.create_input(scan);
       for (const bool is_open : {false, true}) {

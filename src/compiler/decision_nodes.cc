@@ -10,6 +10,12 @@ namespace {
 constexpr double kMinBoundaryFraction = 0.2;
 // Of two logits of a Softmax whose classes are both uncertain.
 constexpr double kMaxLogitDifference = 2;
+// Above that of a rectifier at 0, and of a ReLU without any active element.
+constexpr float kMaxInactiveSlope = 0.75;
+// Of a rectifier's result while it is inactive, relative to its active one.
+constexpr double kMaxInactiveFraction = 0.01;
+// A channel with less of the active channels' variance adds under 12% to a score's error.
+constexpr double kMinDominantFraction = 0.25;
 constexpr int kBoundaryBisectionCount = 16;
 
 // A Sigmoid, a Softmax, a Clip, and any other function that is constant on both sides.
@@ -150,6 +156,72 @@ std::vector<bool> find_logit_nodes(const Graph& graph) {
     }
   }
   return is_logit;
+}
+
+std::vector<bool> find_head_activations(const Graph& graph) {
+  std::vector<bool> is_head = find_logit_nodes(graph);
+  std::vector<bool> results(graph.nodes.size());
+  for (NodeIndex index = graph.nodes.size(); index-- > 1;) {
+    const GraphNode& node = graph.nodes[index];
+    results[index] = is_head[index] && (node.kind == NodeKind::kRelu || node.kind == NodeKind::kThreshold ||
+                                        (node.function && !is_saturating(node)));
+    for (const NodeIndex input : node.inputs) {
+      is_head[input] =
+          is_head[input] || (is_head[index] && (only_moves_or_scales(node) || node.get_position_count() == 1));
+    }
+  }
+  for (const DecisionNode& decision : find_decision_nodes(graph)) {
+    results[decision.index] = false;
+  }
+  return results;
+}
+
+ChannelMask find_inactive_channels(const Matrix& result_gradient, const Matrix& gradient) {
+  return (gradient.array().abs() <= kMaxInactiveSlope * result_gradient.array().abs()).colwise().all();
+}
+
+std::optional<Eigen::Index> activate_dominant_channel(const ChannelMask& is_rare, const Matrix& magnitudes,
+                                                      const Matrix& result_gradient, Matrix& gradient) {
+  const auto sum_variances = [&](const Matrix& factors) -> ChannelVector {
+    return (factors.cast<double>().array() * magnitudes.cast<double>().array()).square().colwise().sum();
+  };
+  const ChannelMask is_inactive = find_inactive_channels(result_gradient, gradient);
+  Eigen::Index channel = 0;
+  const double variance = (is_rare && is_inactive).select(sum_variances(result_gradient), 0).eval().maxCoeff(&channel);
+  if (!(variance > kMinDominantFraction * is_inactive.select(0, sum_variances(gradient)).sum())) {
+    return std::nullopt;
+  }
+  gradient.col(channel) = result_gradient.col(channel);
+  return channel;
+}
+
+std::vector<DecisionNode> list_inner_head_activations(const Graph& graph) {
+  const std::vector<bool> is_head_activation = find_head_activations(graph);
+  const std::vector<bool> is_logit = find_logit_nodes(graph);
+  std::vector<DecisionNode> activations;
+  for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
+    if (is_head_activation[index] && !is_logit[index] && graph.nodes[index].is_activation()) {
+      activations.push_back({index});
+    }
+  }
+  return activations;
+}
+
+std::vector<Matrix> evaluate_with_active_channels(const Graph& graph, std::span<const DecisionNode> activations,
+                                                  const Matrix& input, std::span<const ChannelVector> peaks,
+                                                  double input_fraction) {
+  const auto activate_channels = [&](const DecisionNode& activation, Matrix& /*values*/, const auto& evaluate_node) {
+    const GraphNode& node = graph.nodes[activation.index];
+    Matrix result = evaluate_node();
+    for (Eigen::Index channel = 0; channel < result.cols(); ++channel) {
+      const double level = std::min<double>(input_fraction * peaks[node.inputs[0]][channel], node.upper_limit);
+      if (peaks[activation.index][channel] < kMaxInactiveFraction * level) {
+        result.col(channel) = result.col(channel).cwiseMax(static_cast<float>(level));
+      }
+    }
+    return result;
+  };
+  return evaluate_with_decisions(graph, activations, input, activate_channels);
 }
 
 std::vector<Matrix> evaluate_at_boundaries(const Graph& graph, std::span<const DecisionNode> decisions,

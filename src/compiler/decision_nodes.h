@@ -23,6 +23,29 @@ std::vector<NodeIndex> list_first_decisions(const Graph& graph, std::span<const 
 // Indexed by node: whether no activation separates it from a decision node, a score or a map's activation.
 std::vector<bool> find_logit_nodes(const Graph& graph);
 
+// Indexed by node: whether it is a ReLU or a similar activation of the last layer or of a dense head, and no decision.
+// One of its channels may stand for a finding.
+std::vector<bool> find_head_activations(const Graph& graph);
+
+using ChannelMask = Eigen::Array<bool, 1, Eigen::Dynamic>;
+
+// From one scan's gradients by such an activation's result and by its input.
+ChannelMask find_inactive_channels(const Matrix& result_gradient, const Matrix& gradient);
+
+// Gives the slope 1 to the rare channel that is inactive in this scan and would have the largest effect, unless that is
+// small beside the active channels'. The `magnitudes` of the inputs stand for their errors. Returns that channel.
+std::optional<Eigen::Index> activate_dominant_channel(const ChannelMask& is_rare, const Matrix& magnitudes,
+                                                      const Matrix& result_gradient, Matrix& gradient);
+
+// The head activations that precede another one, whose range must cover their channels' findings.
+std::vector<DecisionNode> list_inner_head_activations(const Graph& graph);
+
+// As evaluate_graph(), but each channel of the `activations` that stays inactive by its calibrated `peaks` has
+// `input_fraction` of its input's peak.
+std::vector<Matrix> evaluate_with_active_channels(const Graph& graph, std::span<const DecisionNode> activations,
+                                                  const Matrix& input, std::span<const ChannelVector> peaks,
+                                                  double input_fraction);
+
 // As evaluate_graph(), but adds a constant to each input channel of the `decisions`, which puts its largest element
 // near the decision boundary.
 std::vector<Matrix> evaluate_at_boundaries(const Graph& graph, std::span<const DecisionNode> decisions,

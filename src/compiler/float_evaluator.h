@@ -28,7 +28,7 @@ std::vector<double> compute_scores(const Graph& graph, std::span<const model::Ou
 // The mean of each channel of each mask. `values` are the result of apply_outputs().
 std::vector<double> compute_mask_means(const Graph& graph, std::span<const double> values);
 
-using GradientVisitor = std::function<void(NodeIndex, const Matrix&)>;
+using GradientVisitor = std::function<void(NodeIndex, Matrix&)>;  // It may change the gradient.
 
 // The backward pass of direction . collect_logits(). Calls `visit(index, gradient)` for each node that an output
 // depends on, from the last to the first. For an activation, the gradient is that by its input, and `visit_result`

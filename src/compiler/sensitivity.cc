@@ -1,5 +1,7 @@
 #include "compiler/sensitivity.h"
 
+#include <atomic>
+
 #include "base/worker_pool.h"
 #include "compiler/decision_nodes.h"
 #include "compiler/float_evaluator.h"
@@ -13,6 +15,8 @@ using Eigen::Index;
 // Without a slope, the layers before a ReLU that is inactive on every scan would get so few bits that their rounding
 // errors activate it. A larger slope in other ReLUs would distort the gradients: 0.02 adds half to a ResNet's.
 constexpr InactiveSlopes kInactiveSlopes{.with_active_elements = 0.001, .without_active_elements = 0.5};
+// A head's channel that is active in more of the scans has enough gradients of its own.
+constexpr float kMaxRareFraction = 0.125;
 constexpr size_t kBatchSize = 32;
 constexpr size_t kMaxBoundaryScanCount = 32;
 constexpr Index kMaxHessianElementCount = Index{1} << 28;
@@ -59,6 +63,10 @@ class SensitivityMeter {
         result_.squared_gradients[index].setZero(static_cast<Index>(scan_count),
                                                  is_grouped ? 1 : node.shape.channel_count);
       }
+      if (is_head_activation_[index]) {
+        head_activities_[index].setZero(std::max<Index>(static_cast<Index>(validation_count), 1),
+                                        node.shape.channel_count);
+      }
       if (node.kind == NodeKind::kThreshold) {
         result_.thresholds.try_emplace(index, node.shape.channel_count, scan_count);
       }
@@ -104,10 +112,40 @@ class SensitivityMeter {
       tasks.emplace_back([&] { entry.second.finish_scans(scan_weights); });
     }
     run_tasks(tasks);
+    result_.has_activated_channel = has_activated_channel_;
     return std::move(result_);
   }
 
  private:
+  // A later layer's input shows no magnitude of an inactive channel before it. Empty without such layers.
+  std::vector<Matrix> open_inner_activations(const std::vector<Matrix>& tensors) const {
+    if (inner_activations_.empty()) {
+      return {};
+    }
+    std::vector<ChannelVector> peaks(tensors.size());
+    std::ranges::transform(tensors, peaks.begin(), [](const Matrix& tensor) -> ChannelVector {
+      return tensor.cwiseAbs().colwise().maxCoeff().cast<double>();
+    });
+    return evaluate_with_active_channels(graph_, inner_activations_, tensors[0], peaks, /*input_fraction=*/1);
+  }
+
+  // A rectifier's table must also be precise where the activated channel's input would be.
+  void measure_head_activation(size_t scan, NodeIndex index, Matrix input, const Matrix& opened_input,
+                               const Matrix& result_gradient, Matrix& gradient) {
+    const std::shared_ptr<const ActivationFunction>& function = graph_.nodes[index].function;
+    const ChannelMask is_rare = head_activities_.at(index).colwise().mean().array() < kMaxRareFraction;
+    const Matrix magnitudes = input.cwiseAbs().cwiseMax(opened_input.cwiseAbs());
+    if (const std::optional<Index> channel =
+            activate_dominant_channel(is_rare, magnitudes, result_gradient, gradient)) {
+      has_activated_channel_ = true;
+      const double fraction = static_cast<double>(scan % kBatchSize + 1) / (kBatchSize + 1);
+      input.col(*channel).setConstant(static_cast<float>(function ? fraction * function->get_table_end() : 0));
+    }
+    if (function) {
+      result_.splines.at(index).add_scan(scan, input, result_gradient);
+    }
+  }
+
   void measure_scan(size_t scan, std::optional<size_t> slot) {
     std::mt19937 generator(scan);
     // A validation scan's predicted error is compared with its real one, so it stays as it is.
@@ -118,9 +156,20 @@ class SensitivityMeter {
             ? evaluate_at_boundaries(graph_, decisions_, inputs_.create_input(input_index), generator)
             : evaluate_graph(graph_, inputs_.create_input(input_index));
     result_.scores[scan] = draw_score(graph_, outputs_, collect_logits(graph_, tensors), scan, generator);
+    const std::vector<Matrix> opened_tensors = slot ? open_inner_activations(tensors) : std::vector<Matrix>();
+    Matrix result_gradient;
     propagate_gradients(
         graph_, tensors, result_.scores[scan].direction, kInactiveSlopes,
-        [&](NodeIndex index, const Matrix& gradient) {
+        [&](NodeIndex index, Matrix& gradient) {
+          if (scan < validation_count_ && is_head_activation_[index]) {
+            head_activities_.at(index).row(static_cast<Index>(scan)) =
+                (!find_inactive_channels(result_gradient, gradient)).cast<float>();
+          } else if (slot && is_head_activation_[index]) {
+            const NodeIndex input = graph_.nodes[index].inputs[0];
+            measure_head_activation(scan, index, tensors[input],
+                                    (opened_tensors.empty() ? tensors : opened_tensors)[input], result_gradient,
+                                    gradient);
+          }
           if (DoubleMatrix& sums = result_.squared_gradients[index]; sums.size() > 0 && sums.cols() < gradient.cols()) {
             sums(static_cast<Index>(scan), 0) += gradient.cast<double>().squaredNorm();
           } else if (sums.size() > 0) {
@@ -150,7 +199,10 @@ class SensitivityMeter {
           }
         },
         [&](NodeIndex index, const Matrix& gradient) {
-          if (const GraphNode& node = graph_.nodes[index]; node.function) {
+          if (is_head_activation_[index]) {
+            result_gradient = gradient;
+          }
+          if (const GraphNode& node = graph_.nodes[index]; node.function && !(slot && is_head_activation_[index])) {
             result_.splines.at(index).add_scan(scan, tensors[node.inputs[0]], gradient);
           } else if (node.kind == NodeKind::kThreshold) {
             result_.thresholds.at(index).add_result_gradient(scan, gradient);
@@ -166,7 +218,12 @@ class SensitivityMeter {
   std::vector<NodeIndex> roots_;
   std::vector<DecisionNode> decisions_ = find_decision_nodes(graph_);
   std::vector<NodeIndex> first_decisions_ = list_first_decisions(graph_, decisions_);
+  std::vector<bool> is_head_activation_ = find_head_activations(graph_);
+  std::vector<DecisionNode> inner_activations_ = list_inner_head_activations(graph_);
 
+  // Of the head activations: 1 for each validation scan's active channels.
+  std::map<NodeIndex, Matrix> head_activities_;
+  std::atomic<bool> has_activated_channel_ = false;
   Sensitivity result_;
 };
 

@@ -37,6 +37,8 @@ constexpr size_t kMaxOutlierSampleCount = 256;
 constexpr double kMinErrorFactor = 1.2;
 // An error of more standard deviations among the validation scans shows that the tails are heavier than Gaussian.
 constexpr double kMaxDeviationCount = 3.5;
+// A smaller measured ratio shows that an inactive node hides errors, and not that fewer bits suffice.
+constexpr double kMinCredibleErrorFactor = 0.5;
 constexpr int kMaxAllocationCount = 6;
 constexpr int kMaxGuardBits = 4;
 constexpr double kMinErrorFactorStep = 1.05;
@@ -321,13 +323,14 @@ class Tuner {
       if (is_reachable && factor <= limits.error_factor) {
         return TunedModel{std::move(model), allocation.miss_rate, is_limited_by_rings(allocation)};
       }
-      // The prediction can also be far too high, for example behind a ReLU that is never active.
-      const double safe_factor = factor * error_factor_;
+      // The prediction can also be too high. But no measurement shows the errors of a channel that is inactive.
+      const double safe_factor = std::max(factor, sensitivity.has_activated_channel ? 1.0 : 0.0) * error_factor_;
       const double miss_rate = compute_miss_rate(sensitivity.scores, safe_factor * allocation.deviations, tolerance_);
       if (!is_reachable && miss_rate <= kMaxMissRate) {
         fallback = {std::move(model), miss_rate, true};
       }
-      if ((!is_reachable && miss_rate > kMaxMissRate) || allocation_count == kMaxAllocationCount) {
+      if ((!is_reachable && (miss_rate > kMaxMissRate || factor < kMinCredibleErrorFactor)) ||
+          allocation_count == kMaxAllocationCount) {
         if (fallback) {
           return std::move(*fallback);
         }
