@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from compiler_fixtures import SIZE, GraphBuilder, create_session
+from onnx import TensorProto, numpy_helper
 
 pytest_plugins = ["compiler_fixtures"]
 
@@ -331,3 +332,96 @@ def test_nearest_resize_of_tf2onnx_matches_onnx_runtime(evaluate_onnx, tmp_path)
     attributes = {"coordinate_transformation_mode": "tf_half_pixel_for_nn", "mode": "nearest", "nearest_mode": "floor"}
     resized = builder.add_node("Resize", builder.add_stem(), "", builder.add_constant([1, 1, 2, 0.5]), **attributes)
     assert_float_graph(builder.save_model(tmp_path / "model.onnx", resized), evaluate_onnx)
+
+
+def add_unit_normalization(builder, tensor, form):
+    def add_cast(name):
+        return builder.add_node("Cast", name, to=TensorProto.FLOAT) if form.startswith("torch") else name
+
+    if form == "torch_norm":
+        return builder.add_node("Div", add_cast(tensor), add_cast(builder.add_node("ReduceL2", tensor, axes=[1])))
+    squares = add_cast(builder.add_node("Mul", tensor, add_cast(tensor)))
+    total = add_cast(builder.add_node("ReduceSum", squares, builder.add_integers([1])))
+    if form != "inverse_limit":
+        limit = builder.add_constant(1 if form == "large_limit" else 1e-12)
+        total = builder.add_node("Add" if form == "epsilon" else "Max", total, limit)
+    root = builder.add_node("Sqrt", add_cast(total))
+    if form in ("torch", "other_numerator"):
+        inverse = builder.add_node("Div", builder.add_constant(1 if form == "torch" else 2), root)
+    else:
+        inverse = builder.add_node("Reciprocal", root)
+    if form == "inverse_limit":
+        return builder.add_node("Mul", builder.add_node("Min", inverse, builder.add_constant(1e12)), tensor)
+    return builder.add_node("Mul", tensor, inverse)
+
+
+def save_unit_normalization(path, form):
+    builder = GraphBuilder()
+    features = builder.add_node("GlobalAveragePool", builder.add_stem())
+    return builder.save_model(path, builder.add_classifier(add_unit_normalization(builder, features, form)))
+
+
+@pytest.mark.parametrize("form", ["tensorflow", "torch", "torch_norm", "epsilon", "inverse_limit"])
+def test_keras_unit_normalization_matches_onnx_runtime(form, evaluate_onnx, assert_scores, tmp_path):
+    path = save_unit_normalization(tmp_path / "model.onnx", form)
+    assert_float_graph(path, evaluate_onnx)
+    assert_scores(path)
+
+
+@pytest.mark.parametrize("form", ["large_limit", "other_numerator"])
+def test_other_function_of_a_norm_is_refused(form, get_refusal, tmp_path):
+    assert "must be a Euclidean norm" in get_refusal(save_unit_normalization(tmp_path / "model.onnx", form))
+
+
+def save_keras_average_pool(path, kernel_size, stride, pads, divisor_pads):
+    builder = GraphBuilder()
+    features = builder.add_stem()
+    value = numpy_helper.from_array(np.float32([1]))
+    ones = builder.add_node("ConstantOfShape", builder.add_node("Shape", features), value=value)
+    means = [
+        builder.add_node(
+            "AveragePool",
+            builder.add_node("Pad", tensor, builder.add_integers([0, 0, *sizes[:2], 0, 0, *sizes[2:]])),
+            kernel_shape=[kernel_size] * 2,
+            strides=[stride] * 2,
+        )
+        for tensor, sizes in ((features, pads), (ones, divisor_pads))
+    ]
+    features = builder.add_node("Relu", builder.add_convolution(builder.add_node("Div", *means), 8, 8, 3, 3))
+    return builder.save_model(path, builder.add_classifier(features))
+
+
+@pytest.mark.parametrize(
+    ("kernel_size", "stride", "pads"), [(3, 2, [0, 0, 1, 1]), (2, 1, [0, 0, 1, 1]), (4, 1, [1, 2, 2, 0])]
+)
+def test_keras_average_pool_counts_no_padding(kernel_size, stride, pads, evaluate_onnx, assert_scores, tmp_path):
+    path = save_keras_average_pool(tmp_path / "model.onnx", kernel_size, stride, pads, pads)
+    assert_float_graph(path, evaluate_onnx)
+    assert_scores(path)
+
+
+def test_average_pool_with_other_divisors_is_refused(get_refusal, tmp_path):
+    path = save_keras_average_pool(tmp_path / "model.onnx", 3, 2, [0, 0, 1, 1], [1, 1, 0, 0])
+    assert "differs between positions" in get_refusal(path)
+
+
+@pytest.mark.parametrize("form", ["batch_normalization", "layer_normalization", "spelled", "unit_norm"])
+def test_normalized_weights_match_onnx_runtime(form, evaluate_onnx, tmp_path):
+    """BiT and NFNet standardize each filter in the graph."""
+    builder = GraphBuilder()
+    weights = builder.add_weights(1, 8, 72)
+    if form == "batch_normalization":
+        parameters = [builder.add_constant(builder.generator.uniform(0.1, 0.3, 8)) for _ in range(4)]
+        weights = builder.add_node("BatchNormalization", weights, *parameters, epsilon=0.01, training_mode=1)
+        builder.nodes[-1].output.extend(["running_mean", "running_variance"])
+    elif form == "layer_normalization":
+        weights = builder.add_node("LayerNormalization", weights, builder.add_weights(1, 72), builder.add_weights(1, 1))
+    elif form == "spelled":
+        centered = builder.add_node("Sub", weights, builder.add_node("ReduceMean", weights, axes=[2]))
+        variance = builder.add_node("ReduceMean", builder.add_node("Mul", centered, centered), axes=[2])
+        weights = builder.add_node("Mul", centered, add_inverse_root(builder, variance))
+    else:
+        weights = builder.add_node("Div", weights, builder.add_node("ReduceL2", weights, axes=[2]))
+    features = builder.add_node("Conv", builder.add_stem(), add_reshape(builder, weights, 8, 8, 3, 3))
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(builder.add_node("Relu", features)))
+    assert_float_graph(path, evaluate_onnx)

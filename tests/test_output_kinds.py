@@ -5,7 +5,15 @@ import shutil
 
 import numpy as np
 import pytest
-from compiler_fixtures import SIZE, TOLERANCE, GraphBuilder, compute_float_logits, create_session, generate_scans
+from compiler_fixtures import (
+    SIZE,
+    TOLERANCE,
+    GraphBuilder,
+    compute_float_logits,
+    compute_softmax,
+    create_session,
+    generate_scans,
+)
 from conftest import REPOSITORY, parse_json_lines
 from PIL import Image
 
@@ -101,6 +109,43 @@ def test_hard_sigmoid_beside_scores_is_a_mask(has_clip, compile_model, compute_r
     np.testing.assert_allclose(np.ravel(compute_result()["masks"][mask]), expected, rtol=0, atol=TOLERANCE)
 
 
+@pytest.mark.parametrize(
+    ("steps", "has_scores"),
+    [
+        ([("Relu",), ("Min", 1)], False),
+        ([("Min", 1), ("Max", 0)], False),
+        ([("Max", -3), ("Min", 3), ("Div", 6), ("Add", 0.5)], False),
+        ([("Add", 3), ("Relu",), ("Min", 6), ("Div", 6)], True),
+        ([("Add", 3), ("Clip", 0, 6), ("Div", 6)], True),
+    ],
+)
+def test_spelled_clip_gets_no_second_activation(
+    steps, has_scores, compile_model, compute_result, unseen_scans, tmp_path
+):
+    builder = GraphBuilder()
+    mask, features = add_coarse_logits(builder)
+    for operator, *constants in steps:
+        mask = builder.add_node(operator, mask, *map(builder.add_constant, constants))
+    scores = [builder.add_node("Softmax", builder.add_classifier(features))] * has_scores
+    path = builder.save_model(tmp_path / "model.onnx", *scores, add_resize(builder, mask))
+    compile_model(path, *["--heat-maps"] * has_scores, activation=None)
+    (cells,) = compute_result()["masks"].values()
+    expected = compute_float_logits(path, unseen_scans[:1])[0, -SIZE * SIZE :]
+    np.testing.assert_allclose(np.ravel(cells), expected, rtol=0, atol=TOLERANCE)
+
+
+@pytest.mark.parametrize("operators", [("Min", "Max"), ("Max", "Min"), ("Min", "Min"), ("Max", "Max")])
+@pytest.mark.parametrize("limits", [(-1, 2), (2, -1), (0, 1), (1, 0), (1, 1)])
+def test_consecutive_limits_match_onnx_runtime(operators, limits, evaluate_onnx, tmp_path):
+    builder, tensor = GraphBuilder(input_shape=[1, 1, 1, 6]), "image"
+    for operator, limit in zip(operators, limits, strict=True):
+        tensor = builder.add_node(operator, tensor, builder.add_constant(limit))
+    path = builder.save_model(tmp_path / "model.onnx", tensor)
+    batch = np.float32([[[[-3, -0.5, 0.5, 1.5, 2, 3]]]])
+    (expected,) = create_session(path).run(None, {"image": batch})
+    np.testing.assert_allclose(evaluate_onnx(path, batch), [expected.reshape(1, -1)] * 2, rtol=0, atol=1e-6)
+
+
 def test_image_of_an_ambiguous_kind_is_refused_with_its_remedy(compile_model, get_refusal, compute_result, tmp_path):
     builder = GraphBuilder()
     logits, features = add_coarse_logits(builder)
@@ -137,6 +182,15 @@ def test_mean_of_probabilities_is_a_probability(compile_model, get_refusal, run_
     manifest = json.loads(run_twinfer("model", "inspect", tmp_path / "model.twm", "--json").stdout)["manifest"]
     assert manifest["outputs"][0]["is_activated_by_servers"]
     assert manifest["compiler_release"] == run_twinfer("--version").stdout.strip()
+
+
+def test_mean_of_log_softmaxes_is_logits(assert_scores, get_refusal, tmp_path):
+    builder = GraphBuilder()
+    members = [builder.add_node("LogSoftmax", builder.add_classifier(builder.add_stem())) for _ in range(2)]
+    mean = builder.add_node("Mul", builder.add_node("Add", *members), builder.add_constant(0.5))
+    path = builder.save_model(tmp_path / "model.onnx", mean)
+    assert "--output-activation is required" in get_refusal(path, activation=None)
+    assert_scores(path, activation="softmax", convert_output=compute_softmax)
 
 
 @pytest.mark.parametrize(
@@ -235,6 +289,41 @@ def test_slice_of_a_transposed_convolutions_surplus_equals_its_pads(
     assert region["height"] == pytest.approx(size / SIZE)
 
 
+@pytest.mark.parametrize(
+    ("form", "side_length", "cropped_count"),
+    [
+        ("slice", 32, 0),
+        ("slice", 28, 0),
+        ("separable", 32, 0),
+        ("resize", 32, 0),
+        ("resize", 32, 8),
+        ("exact_levels", 28, 0),
+        ("padded_encoder", 32, 0),
+    ],
+)
+def test_surplus_of_windows_does_not_move_a_mask(
+    form, side_length, cropped_count, compile_model, compute_result, tmp_path
+):
+    """The decoder has no skip connection. A crop of the image still counts, although the surplus is as large."""
+    builder, level_count = GraphBuilder(input_shape=[1, 1, side_length, side_length]), 3
+    tensor = builder.add_slice("image", cropped_count, 99, 2)
+    for level in range(level_count):
+        pads = [2 if form == "padded_encoder" else 1] * 4
+        tensor = builder.add_node("Relu", builder.add_convolution(tensor, 1, 1, 3, 3, pads=pads, strides=[2, 2]))
+        if form == "padded_encoder":
+            tensor = builder.add_slice(tensor, 0, side_length >> level + 1, 2)
+    for strides in ([[2, 1], [1, 2]] if form == "separable" else [[2, 2]]) * level_count:
+        kernel = [2, 2] if form in ("exact_levels", "padded_encoder") else [2 * stride - 1 for stride in strides]
+        tensor = builder.add_node("ConvTranspose", tensor, builder.add_weights(1, 1, *kernel), strides=strides)
+    for axis in () if form == "resize" else (2, 3):
+        tensor = builder.add_slice(tensor, 0, side_length, axis)
+    path = builder.save_model(tmp_path / "model.onnx", add_resize(builder, tensor, side_length))
+    scans = generate_scans(tmp_path / "scans", 8, side_length, seed=4)
+    compile_model(path, "--labels", "lung", activation="sigmoid", calibration=scans[0].parent)
+    expected = WHOLE_INPUT | {"top": cropped_count / side_length, "height": 1 - cropped_count / side_length}
+    assert compute_result(scans[0])["mask_regions"]["lung"] == pytest.approx(expected)
+
+
 def test_heat_map_of_two_halves_is_refused_at_any_depth(get_refusal, tmp_path):
     builder = GraphBuilder()
     halves = [builder.add_slice("image", start, start + SIZE // 2, 3) for start in (0, SIZE // 2)]
@@ -254,6 +343,22 @@ def test_softmax_mask_beside_a_heat_map_has_a_background_or_its_labels(compile_m
     assert list(compute_result()["masks"]) == ["background", f"{mask}_1"]
     compile_model(path, "--heat-maps", "--labels", "a,b,c,lesion,background")
     assert list(compute_result()["masks"]) == ["lesion", "background"]
+
+
+@pytest.mark.parametrize("form", ["kept_class", "moved_class", "complement"])
+def test_only_class_zero_is_the_background(form, compile_model, compute_result, tmp_path):
+    builder = GraphBuilder()
+    mask = builder.add_node("Softmax", add_coarse_logits(builder, channel_count=3)[0], axis=1)
+    scales = builder.add_constant([1, 1, 2, 2])
+    if form == "complement":
+        mask = builder.add_node("Resize", mask, "", scales, mode="linear")
+        mask = builder.add_node("Sub", builder.add_constant(1), mask)
+    else:
+        indices = builder.add_integers([0, 2, 1] if form == "kept_class" else [1, 2, 0])
+        mask = builder.add_node("Resize", builder.add_node("Gather", mask, indices, axis=1), "", scales)
+    compile_model(builder.save_model(tmp_path / "model.onnx", mask), activation=None)
+    first_label = "background" if form == "kept_class" else f"{mask}_0"
+    assert list(compute_result()["masks"]) == [first_label, f"{mask}_1", f"{mask}_2"]
 
 
 def test_overlay_has_no_tint_where_the_graph_crops(compile_model, run_twinfer, start_cluster, unseen_scans, tmp_path):

@@ -10,11 +10,16 @@ tf2onnx 1.18, and 36 Transformers 4.57 architectures or variants through Optimum
 | The approximate GELU | tf2onnx leaves Transposes between its nodes | A function's expression tracks its permutation |
 | The exact GELU | tf2onnx writes `Erfc`, which ONNX lacks | It is a table function |
 | `Resizing` with `nearest` | The mode `tf_half_pixel_for_nn` | Its coordinates |
+| `UnitNormalization`, `ops.normalize` and `x * rsqrt(sum)` | A product with the inverse norm, with the limit on the sum, and Casts between the nodes | The pattern of the Div has these forms |
+| `AveragePooling2D` with `same` padding, on PyTorch | The pool of the padded image is divided by that of padded ones | Pad and pools run on constants, and a divisor that equals the windows' inner fractions makes the pool that counts no padding |
+| BiT and NFNet from TorchScript; normalized weights | BatchNormalization in training mode, LayerNormalization or ReduceL2 of a constant | They run at compile time, and no pattern matches a constant |
 
-**Still refused, with the node's name.** Networks that the manual does not cover: ConvNeXt V2, Swin V2, MobileViT, LeViT and CvT. Three spellings of covered layers: BiT's weight standardization from the TorchScript exporter,
-Keras's `UnitNormalization`, and its `AveragePooling2D` with `same` padding on PyTorch. Files that ONNX Runtime cannot run either, since `Model.export` has turned a `Normalization`'s constants into inputs,
+The last three rows came from a second set of 154 exports. ONNX Runtime cannot run 4 of them, 3 give a LogSoftmax's probabilities, and 5 stay refused: a Max of two computed tensors, and a Div by the norm plus a constant. The other 142 match.
+
+**Still refused, with the node's name.** Networks that the manual does not cover: ConvNeXt V2, Swin V2, MobileViT, LeViT and CvT.
+Files that ONNX Runtime cannot run either, since `Model.export` has turned a `Normalization`'s constants into inputs,
 or tf2onnx has left a TensorFlow node.
 
 **Cost.** None for other networks. Keras's layer normalization now takes the path of the operator.
 
-**Tests.** `add_keras_attention`, `add_transposed_attention`, `add_gelu_with_transposes` and the last five tests of `tests/test_library_exports.py`.
+**Tests.** `add_keras_attention`, `add_transposed_attention`, `add_gelu_with_transposes` and the tests from `test_unrestored_transposition_of_weights_is_refused` on in `tests/test_library_exports.py`.

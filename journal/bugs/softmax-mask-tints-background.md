@@ -9,3 +9,10 @@
 **Fix.** Class 0 of the first Softmax mask is `background`, and `--labels` may name the masks after the scores.
 
 **Test.** `test_softmax_mask_beside_a_heat_map_has_a_background_or_its_labels`.
+
+## Another class as the background
+
+An independent tester of the clients (a model) saw that a Gather after the Softmax gave class 1 that name, so the overlay did not tint a finding. So did `1 - p` on shares. The name followed the channel, and not the class.
+Such a mask now has no `background` unless `--labels` names one, as was already so for a selection on shares. Following class 0 instead would hide a finding if the vendor reorders the classes to put the background first.
+
+**Test.** `test_only_class_zero_is_the_background`.

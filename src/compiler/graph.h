@@ -130,6 +130,7 @@ struct GraphOutput {
   // The node's own values are probabilities. See classify_outputs().
   bool is_activated_by_servers = false;
   bool has_exclusive_classes = false;  // The channels are the classes of a Softmax.
+  bool has_moved_first_class = false;  // Channel 0 is not that Softmax's class 0.
   bool has_several_axes = false;       // Beside the batch, the ONNX output has several dimensions above 1.
 
   bool has_client_activation() const {

@@ -220,7 +220,9 @@ std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput
   for (size_t channel = 0; channel_count > 1 && channel < channel_count; ++channel) {
     names[channel] += fmt::format("_{}", channel);
   }
-  const auto has_background = [](const GraphOutput& output) { return output.is_mask && output.has_exclusive_classes; };
+  const auto has_background = [](const GraphOutput& output) {
+    return output.is_mask && output.has_exclusive_classes && !output.has_moved_first_class;
+  };
   if (has_background(map) && std::ranges::find_if(graph.outputs, has_background)->name == map.name) {
     names[0] = model::kBackgroundLabel;
   }

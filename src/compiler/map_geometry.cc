@@ -64,7 +64,16 @@ struct NodeGeometry {
   // covers. Otherwise the count is 0.
   double upsampled_size = 0;
   CoverageRange upsampled_coverage;
+  // The coverage before the first window or ConvTranspose whose output has another size than its stride gives.
+  CoverageRange regular_coverage;
+  bool has_irregular_size = false;
+  // What those nodes have added, in pixels. Nothing says on which side, so training decides that.
+  double surplus = 0;
 };
+
+CoverageRange merge_ranges(const CoverageRange& left, const CoverageRange& right) {
+  return {merge_extremes(left.begin, right.begin), merge_extremes(left.end, right.end)};
+}
 
 NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right) {
   if (left.is_global || right.is_global) {
@@ -79,14 +88,14 @@ NodeGeometry merge_branches(const NodeGeometry& left, const NodeGeometry& right)
           .center = merge_extremes(left.center, right.center),
           .step = merge_extremes(left.step, right.step),
           .coarsest_step = coarsest_step,
-          .coverage = {merge_extremes(first_finest.coverage.begin, last_finest.coverage.begin),
-                       merge_extremes(first_finest.coverage.end, last_finest.coverage.end)},
+          .coverage = merge_ranges(first_finest.coverage, last_finest.coverage),
           .has_conflicting_coverage = first_finest.has_conflicting_coverage || last_finest.has_conflicting_coverage ||
                                       left.coverage.measure_gap(right.coverage) > 2 * coarsest_step[1],
           .upsampled_size = left.upsampled_size == right.upsampled_size ? left.upsampled_size : 0,
-          .upsampled_coverage = {
-              merge_extremes(first_finest.upsampled_coverage.begin, last_finest.upsampled_coverage.begin),
-              merge_extremes(first_finest.upsampled_coverage.end, last_finest.upsampled_coverage.end)}};
+          .upsampled_coverage = merge_ranges(first_finest.upsampled_coverage, last_finest.upsampled_coverage),
+          .regular_coverage = merge_ranges(first_finest.regular_coverage, last_finest.regular_coverage),
+          .has_irregular_size = first_finest.has_irregular_size || last_finest.has_irregular_size,
+          .surplus = std::max(first_finest.surplus, last_finest.surplus)};
 }
 
 class GeometryTracker {
@@ -94,7 +103,8 @@ class GeometryTracker {
   GeometryTracker(const Graph& graph, Side side) : graph_(graph), side_(side) {}
 
   NodeGeometry find_geometry(NodeIndex target) && {
-    geometries_.push_back({.coverage = {.end = Eigen::Array2d::Constant(get_size(0))}});
+    const CoverageRange whole_input{.end = Eigen::Array2d::Constant(get_size(0))};
+    geometries_.push_back({.coverage = whole_input, .regular_coverage = whole_input});
     for (NodeIndex index = 1; index <= target; ++index) {
       geometries_.push_back(compute_geometry(index));
     }
@@ -157,7 +167,31 @@ class GeometryTracker {
       result.coverage.set_midpoint(
           {midpoint.begin + cell_size * (center + (1 - factor) / 2), cell_size * factor * get_size(index)});
     }
+    track_surplus(index, result);
     return result;
+  }
+
+  // `geometry` is that of node `index`, with its inputs' regular coverage and surplus.
+  void track_surplus(NodeIndex index, NodeGeometry& geometry) const {
+    const GraphNode& node = graph_.nodes[index];
+    const ring::WindowAxis& axis = get_window(node);
+    const std::optional<NodeIndex> covered = find_covered_node(index);
+    double added_count = 0;  // Of the input's positions.
+    if (!node.sample_offset && (axis.size > 1 || axis.stride > 1)) {
+      const GraphNode& input = graph_.nodes[node.inputs[0]];
+      const NodeIndex source = covered.value_or(get_map(input).reads_zero() ? input.inputs[0] : node.inputs[0]);
+      const double step = source == node.inputs[0] ? 1 : get_map(input).step;
+      added_count = std::rint(get_size(index) * axis.stride - get_size(source) / step);
+    }
+    // More than a window's extent is a padding of the image.
+    if (added_count > 0 && added_count < axis.dilation * (axis.size - 1) + 1 + axis.stride) {
+      geometry.surplus += added_count * std::abs(geometry.step[1]) / axis.stride;
+    }
+    const bool is_irregular = added_count != 0 || get_map(node).reads_zero();
+    if (!geometry.has_irregular_size && (covered || !is_irregular)) {
+      geometry.regular_coverage = geometry.coverage;
+    }
+    geometry.has_irregular_size = geometry.has_irregular_size || is_irregular;
   }
 
   // The earlier node that a resize or a window samples from edge to edge, if any: its input, or what that input pads.
@@ -198,6 +232,22 @@ class GeometryTracker {
   std::vector<NodeGeometry> geometries_;
 };
 
+// What a decoder's map or a mask covers. A graph may remove a surplus anywhere by a crop or a Resize, or keep it.
+// `length` is that of the map's receptive fields.
+Coverage discount_surplus(const NodeGeometry& geometry, double length, const Coverage& whole_input) {
+  const Coverage coverage = geometry.coverage.get_midpoint();
+  const Coverage regular = geometry.regular_coverage.get_midpoint();
+  const auto is_within_surplus = [&](const Coverage& other) {
+    return geometry.surplus > 0 && coverage.measure_distance(other) <= geometry.surplus + kMaxAlignmentError;
+  };
+  const bool has_read_input =
+      regular.begin <= kMaxAlignmentError && regular.begin + regular.length >= whole_input.length - kMaxAlignmentError;
+  if (has_read_input && std::abs(length - whole_input.length) <= kMaxAlignmentError && is_within_surplus(whole_input)) {
+    return whole_input;
+  }
+  return coverage.length >= regular.length - kMaxAlignmentError && is_within_surplus(regular) ? regular : coverage;
+}
+
 // In pixels. Absent if the map has no position.
 std::optional<Coverage> find_map_coverage(const Graph& graph, const GraphOutput& map, Side side) {
   const double cell_count = graph.nodes[map.node].shape.*side;
@@ -219,7 +269,7 @@ std::optional<Coverage> find_map_coverage(const Graph& graph, const GraphOutput&
   if (is_decoded || (map.is_mask && graph.has_input_resolution(map))) {
     const bool covers_input = geometry.is_global || geometry.coverage.contains_coverage(whole_input) ||
                               receptive_fields.measure_distance(whole_input) <= kMaxAlignmentError;
-    return covers_input ? whole_input : geometry.coverage.get_midpoint();
+    return covers_input ? whole_input : discount_surplus(geometry, receptive_fields.length, whole_input);
   }
   // A Resize with align_corners moves its last cell by less than one of its input's.
   if (geometry.is_global || drift > geometry.coarsest_step[1] ||

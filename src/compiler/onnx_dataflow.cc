@@ -67,7 +67,7 @@ void TensorClassifier::add_node(const onnx::NodeProto& proto) {
     inner_logit_names_.merge(std::exchange(result.logit_names, {}));
   }
   if (type == "Sigmoid" || type.ends_with("Softmax")) {
-    result.is_probability = true;
+    result.is_probability = type != "LogSoftmax";  // That gives logits.
     if (!inner_logit_names_.contains(proto.input(0))) {
       result.logit_names = {proto.input(0)};
     }

@@ -12,6 +12,9 @@ namespace {
 
 using model::ScalarOperation;
 
+// Exporters write the largest float32 for no limit.
+constexpr double kNoLimit = 1e30;
+
 struct ConstantOperand {
   TensorValue tensor;
   Matrix constant;
@@ -126,6 +129,9 @@ Result<Value> import_quotient(const OnnxNode& node, Graph& graph) {
     return make_model_error("the divisor must be a constant, or the norm of the dividend's channels");
   }
   TWINFER_ASSIGN_OR_RETURN(const ConstantOperand operands, read_operands(node, graph, 1));
+  if (const std::optional<NodeIndex> pool = add_unpadded_mean(graph, operands.tensor.node, operands.constant)) {
+    return Value(operands.tensor.replace_node(*pool));
+  }
   return scale_tensor(node, graph, operands.tensor, operands.constant.cwiseInverse());
 }
 
@@ -135,6 +141,9 @@ Result<Value> import_negation(const OnnxNode& node, Graph& graph) {
 }
 
 Result<Value> import_batch_normalization(const OnnxNode& node, Graph& graph) {
+  if (node.is_constant(0)) {
+    return standardize_constant(node);
+  }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
   // Before opset 14, further outputs select the training mode.
   const bool has_one_output = node.proto.output_size() - std::ranges::count(node.proto.output(), "") == 1;
@@ -164,11 +173,37 @@ Result<Value> import_hard_sigmoid(const OnnxNode& node, Graph& graph) {
   return Value(input.replace_node(graph.add_relu(node.name, shifted, 1)));
 }
 
+// If `input` is a clip with the only limit that is missing, as add_clip() builds it, makes it that clip's operand, and
+// sets the limit. So Min(Relu(x), 1) is the same node as Clip(x, 0, 1), whose range is known.
+void merge_one_sided_clip(const Graph& graph, NodeIndex& input, double& minimum, double& maximum) {
+  const auto is_uniform_map = [&](const GraphNode& map, float factor, float offset) {
+    return graph.is_affine_map(map) && (map.weights.array() == factor).all() && (map.bias.array() == offset).all();
+  };
+  const GraphNode& last = graph.nodes[input];
+  const bool is_shifted = graph.is_affine_map(last);
+  const GraphNode& relu = is_shifted ? graph.nodes[last.inputs[0]] : last;
+  if (relu.kind != NodeKind::kRelu || relu.is_clipped()) {
+    return;
+  }
+  const float sign = is_shifted && last.weights(0, 0) < 0 ? -1 : 1;
+  const float limit = is_shifted ? last.bias(0, 0) : 0;
+  const GraphNode& shift = graph.nodes[relu.inputs[0]];
+  if ((minimum > -kNoLimit) != (sign < 0) || (maximum < kNoLimit) != (sign > 0) ||
+      (is_shifted && !(is_uniform_map(last, sign, limit) && is_uniform_map(shift, sign, -sign * limit)))) {
+    return;
+  }
+  input = is_shifted ? shift.inputs[0] : relu.inputs[0];
+  if (sign > 0) {
+    minimum = limit;
+  } else {
+    maximum = std::max<double>(minimum, limit);
+  }
+}
+
 // minimum + clamp(x - minimum, 0, maximum - minimum), or its mirror image if the maximum is nearer to zero.
 Result<Value> add_clip(const OnnxNode& node, Graph& graph, size_t input_index, double minimum, double maximum) {
-  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(input_index));
-  // Exporters write the largest float32 for no limit.
-  constexpr double kNoLimit = 1e30;
+  TWINFER_ASSIGN_OR_RETURN(TensorValue input, node.get_tensor(input_index));
+  merge_one_sided_clip(graph, input.node, minimum, maximum);
   if (minimum >= maximum) {
     return Value(input.replace_node(graph.add_affine_map(node.name, input.node, 0, static_cast<float>(maximum))));
   }

@@ -437,6 +437,7 @@ class Importer {
           "output '{}' has the weights of an attention, or rows, columns or channels that a Transpose has split", name);
     }
     GraphOutput output{shorten_name(name), tensor->node, tensor->activation, tensor->score_functions};
+    output.has_moved_first_class = tensor->has_moved_first_class;
     output.has_several_axes = std::ranges::count_if(tensor->dimensions, [](int64_t size) { return size > 1; }) >
                               (tensor->get_batch_size() > 1 ? 2 : 1);
     if (const Status status = prepare_score_functions(graph_, output); !status.is_ok()) {

@@ -54,6 +54,9 @@ Result<Value> add_scale_and_bias(const OnnxNode& node, Graph& graph, const Tenso
 // LayerNormalization, and RMSNormalization, which subtracts no mean and has no bias.
 template <bool kSubtractsMean>
 Result<Value> import_layer_normalization(const OnnxNode& node, Graph& graph) {
+  if (kSubtractsMean && node.is_constant(0)) {
+    return standardize_constant(node);
+  }
   TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, node.get_dimensions(0));
   TWINFER_ASSIGN_OR_RETURN(const auto first_axis, normalize_axis(node.get_integer("axis", -1), dimensions.size()));
   const auto axis = static_cast<int64_t>(first_axis);
@@ -142,11 +145,15 @@ Result<Value> import_division_by_norm(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, get_channel_vectors(node, graph, axes));
   TWINFER_ASSIGN_OR_RETURN(const double exponent, node.get_scalar(kNormExponentInput, 2));
   TWINFER_ASSIGN_OR_RETURN(const double epsilon, node.get_scalar(kNormEpsilonInput, 0));
-  TWINFER_ASSIGN_OR_RETURN(const double limit, node.get_scalar(kNormLimitInput, 0));
+  TWINFER_ASSIGN_OR_RETURN(const double norm_limit, node.get_scalar(kNormLimitInput, 0));
+  TWINFER_ASSIGN_OR_RETURN(const double square_limit, node.get_scalar(kNormSquareLimitInput, 0));
+  TWINFER_ASSIGN_OR_RETURN(const double inverse_limit, node.get_scalar(kNormInverseLimitInput, INFINITY));
+  TWINFER_ASSIGN_OR_RETURN(const double numerator, node.get_scalar(kNormNumeratorInput, 1));
+  const double limit = std::max({norm_limit, std::sqrt(std::max(square_limit, 0.0)), 1 / inverse_limit});
   TWINFER_ASSIGN_OR_RETURN(const Dimensions expansion, node.get_list(kNormShapeInput));
   TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, broadcast_dimensions(input.dimensions, expansion));
-  if (exponent != 2 || epsilon < 0 || limit < 0 || limit > kMaxNormLimit || node.get_integer("keepdims", 1) == 0 ||
-      dimensions != input.dimensions) {
+  if (exponent != 2 || numerator != 1 || epsilon < 0 || inverse_limit <= 0 || limit > kMaxNormLimit ||
+      node.get_integer("keepdims", 1) == 0 || dimensions != input.dimensions) {
     return make_model_error("the divisor must be a Euclidean norm with keepdims=1, and a lower limit of at most {}",
                             kMaxNormLimit);
   }

@@ -24,10 +24,18 @@ OperatorImporters list_selection_importers();
 OperatorImporters list_shape_importers();
 OperatorImporters list_window_importers();
 
-// A sum, product, mean or maximum of a constant.
+// A sum, product, mean, maximum or Euclidean norm of a constant.
 bool is_constant_reduction(const std::string& type);
 Result<Value> import_constant_reduction(const OnnxNode& node, Graph& graph);
+// LayerNormalization, or BatchNormalization in training mode, of a constant. That is how PyTorch standardizes weights.
+Result<Value> standardize_constant(const OnnxNode& node);
+// Evaluates `importer` for a node whose input 0 is a constant image.
+Result<Value> evaluate_on_constant_image(const OnnxNode& node, OperatorImporter importer);
 Error make_masked_assignment_error();
+
+// If `input` is an average pool of a zero-padded image, and `divisors` has each window's fraction of taps inside that
+// image, adds their quotient: the pool that counts no padding. Keras spells its `same` padding like this.
+std::optional<NodeIndex> add_unpadded_mean(Graph& graph, NodeIndex input, const Matrix& divisors);
 
 // Output i along `axis`, which holds the rows or the columns, is the input at `offset + i * stride`. A fractional
 // offset interpolates linearly.

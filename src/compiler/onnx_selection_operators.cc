@@ -52,6 +52,7 @@ Result<TensorValue> select_channels(const OnnxNode& node, Graph& graph, TensorVa
     tensor.activation = model::OutputActivation::kSigmoid;
     is_repetition = false;
   }
+  tensor.has_moved_first_class |= tensor.activation == model::OutputActivation::kSoftmax && indices[0] != 0;
   tensor.node = is_repetition
                     ? graph.add_concatenation(node.name, std::vector(weights.cols() / channel_count, tensor.node))
                     : graph.add_channel_map(node.name, tensor.node, std::move(weights));

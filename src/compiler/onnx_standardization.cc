@@ -1,5 +1,6 @@
 #include "compiler/onnx_standardization.h"
 
+#include "compiler/onnx_dataflow.h"
 #include "compiler/onnx_normalization_patterns.h"
 #include "compiler/onnx_operators.h"
 
@@ -224,6 +225,7 @@ class StandardizationMatcher {
 }  // namespace
 
 void replace_standardizations(onnx::GraphProto& graph) {
+  const TensorClassifier classifier(graph);
   GraphIndex index;
   for (const onnx::TensorProto& tensor : graph.initializer()) {
     index.constants[tensor.name()] = &tensor;
@@ -243,7 +245,8 @@ void replace_standardizations(onnx::GraphProto& graph) {
       continue;
     }
     StandardizationMatcher matcher(index);
-    if (std::optional<onnx::NodeProto> replacement = matcher.match_normalization(node)) {
+    if (std::optional<onnx::NodeProto> replacement = matcher.match_normalization(node);
+        replacement && classifier.is_computed(replacement->input(0))) {
       node = *std::move(replacement);
       matched_nodes.insert(matcher.get_visited_nodes().begin(), matcher.get_visited_nodes().end());
     }

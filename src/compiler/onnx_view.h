@@ -51,6 +51,7 @@ struct TensorValue {
   std::vector<model::ScoreFunction> score_functions;
   // Arithmetic on such a tensor would truncate or wrap, so it may only be rearranged and converted.
   bool is_integer = false;
+  bool has_moved_first_class = false;  // A selection has given class 0 of the Softmax another channel.
   // If not empty, the tensor stacks these nodes along the dimension `stack_axis`, and the other members describe the
   // first. Only a mean or a sum reads such a tensor.
   std::vector<NodeIndex> stacked_nodes;
@@ -62,7 +63,7 @@ struct TensorValue {
   TensorValue replace_node(NodeIndex new_node) const { return {new_node, dimensions, order}; }
   // Keeps the activation, the score functions and the element type.
   TensorValue replace_view(const TensorValue& view) const {
-    return {view.node, view.dimensions, view.order, activation, score_functions, is_integer};
+    return {view.node, view.dimensions, view.order, activation, score_functions, is_integer, has_moved_first_class};
   }
   // With the identity where there is no arithmetic.
   std::vector<model::ScoreFunction> list_score_functions(size_t channel_count) const {

@@ -295,6 +295,9 @@ Result<Value> import_matrix_product(const OnnxNode& node, Graph& graph) {
 
 template <NodeKind kKind>
 Result<Value> import_pool(const OnnxNode& node, Graph& graph) {
+  if (node.is_constant(0)) {
+    return evaluate_on_constant_image(node, import_pool<kKind>);
+  }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_image(0, graph));
   TWINFER_ASSIGN_OR_RETURN(GraphNode result, create_window_node(node, graph, kKind, input.node, {}));
   return add_image_node(graph, std::move(result), input);
@@ -396,6 +399,9 @@ Result<Value> pad_with_input(const OnnxNode& node, Graph& graph, const TensorVal
 }
 
 Result<Value> import_pad(const OnnxNode& node, Graph& graph) {
+  if (node.is_constant(0)) {
+    return evaluate_on_constant_image(node, import_pad);
+  }
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
   TWINFER_ASSIGN_OR_RETURN(const Dimensions pads, node.get_list(1, "pads"));
   TWINFER_ASSIGN_OR_RETURN(const auto value, node.get_scalar(2, node.get_float("value", 0)));
@@ -444,6 +450,40 @@ Result<Value> import_pad(const OnnxNode& node, Graph& graph) {
 }
 
 }  // namespace
+
+std::optional<NodeIndex> add_unpadded_mean(Graph& graph, NodeIndex input, const Matrix& divisors) {
+  constexpr float kMaxFractionError = 1e-5F;
+  if (divisors.rows() == 1 || graph.nodes[input].kind != NodeKind::kAveragePool ||
+      graph.reads_padding(graph.nodes[input])) {
+    return std::nullopt;
+  }
+  GraphNode pool = graph.nodes[input];
+  const GraphNode& padding = graph.nodes[pool.inputs[0]];
+  if (padding.kind != NodeKind::kAveragePool || padding.get_tap_count() != 1 || !padding.row_divisors.empty()) {
+    return std::nullopt;
+  }
+  const auto count_inner_taps = [](const ring::WindowAxis& axis, uint32_t input_size, uint32_t output_size) {
+    std::vector<uint32_t> counts(output_size);
+    for (int64_t index = 0; index < output_size; ++index) {
+      counts[index] = count_taps(axis, index * axis.stride, axis.pad_begin, axis.pad_begin + input_size);
+    }
+    return counts;
+  };
+  pool.inputs = padding.inputs;
+  pool.window.rows.pad_begin = padding.window.rows.pad_begin;
+  pool.window.columns.pad_begin = padding.window.columns.pad_begin;
+  pool.row_divisors = count_inner_taps(pool.window.rows, graph.get_input_shape(pool).height, pool.shape.height);
+  pool.column_divisors = count_inner_taps(pool.window.columns, graph.get_input_shape(pool).width, pool.shape.width);
+  for (Eigen::Index position = 0; position < divisors.rows(); ++position) {
+    const uint32_t tap_count =
+        pool.row_divisors[position / pool.shape.width] * pool.column_divisors[position % pool.shape.width];
+    const float fraction = static_cast<float>(tap_count) / static_cast<float>(pool.get_tap_count());
+    if (!((divisors.row(position).array() - fraction).abs() < kMaxFractionError * fraction).all()) {
+      return std::nullopt;
+    }
+  }
+  return get_common_divisor(pool) <= kMaxCommonDivisor ? std::optional(graph.add_node(std::move(pool))) : std::nullopt;
+}
 
 OperatorImporters list_window_importers() {
   return {

@@ -47,19 +47,20 @@ class RangeFinder {
 
   bool keeps_softmax_classes(const GraphNode& node) const {
     const bool mixes_channels = node.kind == NodeKind::kConvolution && node.group_count != node.shape.channel_count;
-    return !mixes_channels && std::ranges::all_of(node.inputs, [&](NodeIndex input) {
+    const bool is_complement = (node.weights.array() < 0).any();
+    return !mixes_channels && !is_complement && std::ranges::all_of(node.inputs, [&](NodeIndex input) {
       const std::optional<ValueRange>& range = ranges_[input];
       return range && range->has_softmax_classes && graph_.nodes[input].shape.channel_count == node.shape.channel_count;
     });
   }
 
-  // Clip(alpha * x + 0.5, 0, 1), as one operator or spelled out.
+  // Clip(alpha * x + 0.5, 0, 1), as one operator or spelled out, or the relu6(x + 3) of Keras's hard_sigmoid.
   bool is_hard_sigmoid(const GraphNode& node) const {
-    if (node.kind != NodeKind::kRelu || node.upper_limit != 1) {
+    if (node.kind != NodeKind::kRelu || (node.upper_limit != 1 && node.upper_limit != 6)) {
       return false;
     }
     const GraphNode& input = graph_.nodes[node.inputs[0]];
-    return input.kind == NodeKind::kConvolution && (input.bias.array() == 0.5F).all();
+    return input.kind == NodeKind::kConvolution && (input.bias.array() == node.upper_limit / 2).all();
   }
 
   std::optional<ValueRange> compute_range(const GraphNode& node) const {
