@@ -101,7 +101,10 @@ size_t Dispatcher::get_pending_count(Priority priority) const {
 
 void Dispatcher::poll_spool() {
   isolation_duration_ = client_.get_pair_pool().has_ready_pair() ? Duration() : isolation_duration_ + kPollInterval;
-  exchange_duration_ += is_exchanging_ ? kPollInterval : Duration();
+  // During an outage, an exchange waits behind the timeouts of other transactions, and no gateway can take over.
+  const Status health = spool_->get_database().get_health();
+  const bool is_in_outage = !health.is_ok() && health.get_error().code == ErrorCode::kUnavailable;
+  exchange_duration_ += is_exchanging_ && !is_in_outage ? kPollInterval : Duration();
   spool_->get_database().set_dispatcher_stalled(spool_->is_shared() && !check_progress().is_ok());
   withdraw_requests();
   is_poll_due_ = true;

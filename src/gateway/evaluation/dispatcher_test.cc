@@ -311,6 +311,24 @@ TEST_F(DispatcherTest, StalledDiskThreadIsReportedAndReturnsTheRunningRequestsTo
   EXPECT_TRUE(dispatcher_->check_progress().is_ok());
 }
 
+TEST_F(DispatcherTest, ExchangeThatWaitsDuringADatabaseOutageKeepsItsLeasesWithASharedSpool) {
+  submit_requests(3);
+  loop_.run_for(100ms);
+  for (int task_index = 0; task_index < 15'000; ++task_index) {  // Each takes 1 ms.
+    disk_executor_.submit(0, [] {});
+  }
+  for (Duration outage_duration{}; outage_duration < 12s; outage_duration += 100ms) {
+    const auto fail_transaction = [](Transaction&) -> Status { throw std::runtime_error("injected failure"); };
+    ASSERT_THAT(spool_->get_database().run_write(fail_transaction), IsError(ErrorCode::kUnavailable, "injected"));
+    loop_.run_for(100ms);
+  }
+  EXPECT_TRUE(dispatcher_->check_progress().is_ok());
+  advance_clock(2 * kLeaseDuration);
+  loop_.run_for(10s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 3);
+  EXPECT_EQ(pair_.attempts.size(), 3);
+}
+
 TEST_F(DispatcherTest, PausedGatewayKeepsItsAttemptsWithASharedSpool) {
   pair_.service_time = 5s;
   submit_requests(3);
