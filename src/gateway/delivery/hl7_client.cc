@@ -170,11 +170,19 @@ void Hl7Connection::finish_connection() {
     return;
   }
   const std::shared_ptr<MllpClient> client = std::exchange(client_, create_client());
-  closing_connections_.push_back({client, std::async(std::launch::async, [&context = context_, client] {
-                                    record_late_refusals(context, *client);
-                                    client->finish_connection();
-                                    record_late_refusals(context, *client);
-                                  })});
+  const auto await_acknowledgements = [&context = context_, client] {
+    record_late_refusals(context, *client);
+    client->finish_connection();
+    record_late_refusals(context, *client);
+  };
+  // With both policies, std::async defers the call only if a task limit refuses its thread.
+  const std::shared_future<void> completion =
+      std::async(std::launch::async | std::launch::deferred, await_acknowledgements);
+  closing_connections_.push_back({client, completion});
+  lock.unlock();
+  if (completion.wait_for(Duration()) == std::future_status::deferred) {
+    completion.wait();
+  }
 }
 
 void Hl7Connection::cancel_transfers() {

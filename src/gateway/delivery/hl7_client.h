@@ -45,7 +45,7 @@ class Hl7Connection {
  private:
   struct ClosingConnection {
     std::shared_ptr<MllpClient> client;
-    std::future<void> completion;  // Its destructor joins the thread.
+    std::shared_future<void> completion;  // Its destructor joins the thread.
   };
 
   std::shared_ptr<MllpClient> create_client() const;

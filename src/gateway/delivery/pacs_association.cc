@@ -141,7 +141,8 @@ OFCondition PacsAssociation::request_association() {
   }
   propose_received_classes(parameters, classes_.received_uids);
   condition = set_numeric_addresses(parameters, peer_.address);
-  const std::jthread timer = layer_.start_timer(std::chrono::seconds(kConnectionTimeoutS + kNegotiationTimeoutS));
+  const DeadlineTimer::Handle timer =
+      layer_.start_timer(std::chrono::seconds(kConnectionTimeoutS + kNegotiationTimeoutS));
   condition = condition.good() ? ASC_requestAssociation(network_, parameters, &association_) : condition;
   if (association_ == nullptr) {  // Otherwise it owns the parameters.
     ASC_destroyAssociationParameters(&parameters);
@@ -217,7 +218,7 @@ Result<Uint16> PacsAssociation::move_instances(DcmDataset& identifier, const std
 }
 
 Status PacsAssociation::send_echo(std::chrono::seconds timeout) {
-  const std::jthread timer = layer_.start_timer(timeout);
+  const DeadlineTimer::Handle timer = layer_.start_timer(timeout);
   DIC_US status = 0;
   DcmDataset* detail = nullptr;
   const OFCondition condition =
@@ -241,7 +242,7 @@ Result<Uint16> PacsAssociation::exchange_messages(T_DIMSE_Message& request, Uint
       DIMSE_sendMessageUsingMemoryData(association_, context_id, &request, nullptr, &dataset, nullptr, nullptr);
   Response response = {STATUS_Pending};
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  const std::jthread timer = layer_.start_timer(timeout);
+  const DeadlineTimer::Handle timer = layer_.start_timer(timeout);
   // The standard has no pending status for a C-STORE, but some archives send one before the final status.
   while (condition.good() && DICOM_PENDING_STATUS(response.status)) {
     condition = receive_response(request.CommandField | kResponseCommandBit, message_id, response, handle_instance);
@@ -334,7 +335,7 @@ OFCondition PacsAssociation::receive_response(Uint16 command_field, Uint16 messa
 
 // No operation is outstanding, so an abort loses nothing, and a late response would delay the next report.
 void PacsAssociation::release_association() {
-  const std::jthread timer = layer_.start_timer(std::chrono::seconds(kReleaseTimeoutS));
+  const DeadlineTimer::Handle timer = layer_.start_timer(std::chrono::seconds(kReleaseTimeoutS));
   if (ASC_releaseAssociation(association_).good()) {
     free_association();
   }

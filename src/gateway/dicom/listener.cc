@@ -59,9 +59,16 @@ void DicomListener::start_association(int socket, const std::string& peer_addres
       older->layer.cancel_reads();
     }
   }
-  Connection& connection = connections_.emplace_back(tls_layer_, peer_address);
-  connection.thread =
-      std::async(std::launch::async, serve_association, std::ref(context_), std::ref(connection), socket);
+  try {
+    Connection& connection = connections_.emplace_back(tls_layer_, peer_address);
+    connection.thread =
+        std::async(std::launch::async, serve_association, std::ref(context_), std::ref(connection), socket);
+  } catch (const std::system_error& error) {
+    spdlog::warn("rejected a DICOM connection from {}: cannot start its thread: {}", peer_address, error.what());
+    connections_.remove_if([](const Connection& connection) { return !connection.thread.valid(); });
+    context_.associations.count_outcome("rejected");
+    close(socket);
+  }
 }
 
 }  // namespace twinfer::gateway

@@ -6,8 +6,6 @@
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
 
-#include <condition_variable>
-
 #include "gateway/dicom/command_size_limiter.h"
 #include "transport/http_listener.h"
 #include "transport/peer_closure.h"
@@ -157,7 +155,7 @@ DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket
 }
 
 OFCondition SocketLayer::receive_association(int socket, T_ASC_Network*& network, T_ASC_Association*& association) {
-  const std::jthread timer = start_timer(std::chrono::seconds(kAssociationTimeoutS));
+  const DeadlineTimer::Handle timer = start_timer(std::chrono::seconds(kAssociationTimeoutS));
   // DCMTK takes the socket from a global variable. createConnection() ends the lock, before anything blocks.
   static std::mutex handover_mutex;
   handover_lock_ = std::unique_lock(handover_mutex);
@@ -193,16 +191,8 @@ void SocketLayer::cancel_reads() {
   shut_down_socket(SHUT_RD);
 }
 
-std::jthread SocketLayer::start_timer(std::chrono::seconds timeout) {
-  return std::jthread([this, timeout](const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    // The result may also be false after a stop request, so it does not show a timeout.
-    std::condition_variable_any().wait_for(lock, stop_token, timeout, [] { return false; });
-    if (!stop_token.stop_requested()) {
-      shut_down_socket(SHUT_RDWR);
-    }
-  });
+DeadlineTimer::Handle SocketLayer::start_timer(std::chrono::seconds timeout) {
+  return timer_.start_timer(timeout, [this] { shut_down_socket(SHUT_RDWR); });
 }
 
 void SocketLayer::set_send_timeout(std::chrono::milliseconds timeout) {

@@ -7,9 +7,9 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <thread>
 
 #include "gateway/dicom/config.h"
+#include "gateway/dicom/deadline_timer.h"
 
 namespace twinfer::gateway {
 
@@ -40,7 +40,7 @@ class SocketLayer final : public DcmTransportLayer {
   void shut_down_socket(int direction);
   // Ends the connection after `timeout`, unless the result is destroyed before. DCMTK's own timeouts cover only the
   // wait for a PDU's header.
-  [[nodiscard]] std::jthread start_timer(std::chrono::seconds timeout);
+  [[nodiscard]] DeadlineTimer::Handle start_timer(std::chrono::seconds timeout);
   // Ends the current connection once the peer has not taken pending data for `timeout`.
   void set_send_timeout(std::chrono::milliseconds timeout);
   // Makes the reads of the current association and of all later ones fail. Thread-safe.
@@ -48,6 +48,7 @@ class SocketLayer final : public DcmTransportLayer {
 
  private:
   const std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
+  DeadlineTimer& timer_ = DeadlineTimer::get_instance();
   std::unique_lock<std::mutex> handover_lock_;
   std::mutex mutex_;
   int duplicate_socket_ = -1;  // DCMTK closes its descriptor at any time.
