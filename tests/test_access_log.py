@@ -52,6 +52,7 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
         with gateway.open_association("UNKNOWN") as association:
             assert not association.is_established
         assert take_entries() == [
+            ("ris", "http", "submit", "received", upload_id),
             ("ris", "http", "submit", "accepted", upload_id),
             ("ris", "http", "read", "ok", upload_id),
             ("token-3", "http", "read", "ok", upload_id),
@@ -77,6 +78,7 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
             ("PACS", "dicom", "deliver_report", "ok", ids[1]),
             ("PACS", "dicom", "send_report", "ok", ids[1]),
             ("STORESCU", "dicom", "submit", "accepted", ids[1]),
+            ("STORESCU", "dicom", "submit", "received", ids[1]),
             ("privacy.officer", "http", "cancel", "ok", ids[2]),
             ("privacy.officer", "http", "erase", "ok", *ids),
             *[("privacy.officer", "http", "find", "ok", *ids)] * 2,  # The command `erase` searches first.
@@ -86,6 +88,7 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
             ("ris", "http", "readmit", "denied"),
             ("ris", "http", "submit", "accepted", ids[2]),
             ("ris", "http", "submit", "invalid"),
+            ("ris", "http", "submit", "received", ids[2]),
         ]
 
         log_file.mkdir()
@@ -151,14 +154,9 @@ def test_entry_is_synced_before_its_response(run_twinfer, start_cluster, tmp_pat
         restart_with_library(gateway, "disk_fault_shim")
         (tmp_path / "logs/disk_fault").write_text("failing")
         assert store_scan(gateway, create_scan()) == 200
-        assert list_outcomes(gateway, "submit") == ["accepted"]
+        assert list_outcomes(gateway, "submit") == ["received", "accepted"]
 
 
-class UnloggedScanError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=UnloggedScanError, reason="a scan's entry follows its commit")
 def test_scan_whose_commit_outlasts_a_crash_has_an_entry(run_twinfer, start_cluster, tmp_path):
     """A correction's commit is followed by the only sync on the tombstones' volume that the shim counts."""
     (directory := tmp_path / "volume/data").mkdir(parents=True)
@@ -175,6 +173,4 @@ def test_scan_whose_commit_outlasts_a_crash_has_an_entry(run_twinfer, start_clus
         correction, original = gateway.send_request("/v1/status").json["recent_requests"]
         entries = [entry for entry in gateway.read_access_entries() if entry["action"] == "submit"]
     logged_ids = {request_id for entry in entries for request_id in entry["request_ids"]}
-    assert original["request_id"] in logged_ids
-    if correction["request_id"] not in logged_ids:
-        raise UnloggedScanError
+    assert logged_ids == {original["request_id"], correction["request_id"]}

@@ -40,6 +40,17 @@ std::optional<imaging::IneligibilityCause> find_skip_cause(const Result<Acceptan
   return acceptance.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(acceptance.get_error());
 }
 
+// Of those that the spool may store.
+std::vector<RequestId> list_new_request_ids(std::span<const NewRequest> requests) {
+  std::vector<RequestId> ids;
+  for (const NewRequest& request : requests) {
+    if (request.status.is_ok()) {
+      ids.push_back(request.record.id);
+    }
+  }
+  return ids;
+}
+
 ScanSource read_scan_source(imaging::FileDecoder& file) {
   if (!imaging::is_dicom(file.get_contents())) {
     return {};
@@ -218,6 +229,7 @@ std::vector<Result<Acceptance>> RequestService::submit_to_models(const Submissio
     for (NewRequest& request : requests) {
       request.status = request.status.is_ok() ? prepare_request(submission, decode_input, request) : request.status;
     }
+    record_received_requests(submission, requests);
     Result<Acceptances> results = spool_->get_admission().add_instance(requests, submission.identity);
     if (results.is_ok()) {
       for (size_t index = 0; index < results->size(); ++index) {
@@ -361,6 +373,7 @@ Result<Acceptance> RequestService::accept_upload(const Submission& submission, B
   }
   TWINFER_RETURN_IF_ERROR(prepare_request(submission, decode_input, request));
   TWINFER_RETURN_IF_ERROR(add_file_identifiers());
+  record_received_requests(submission, std::span(&request, 1));
   Result<Acceptance> acceptance = spool_->get_admission().add_request(request);
   if (!acceptance.is_ok()) {
     record_unconfirmed_requests(submission, std::span(&request, 1), acceptance.get_error());
@@ -368,14 +381,15 @@ Result<Acceptance> RequestService::accept_upload(const Submission& submission, B
   return acceptance;
 }
 
+void RequestService::record_received_requests(const Submission& submission, std::span<const NewRequest> requests) {
+  if (const AccessEvent event = {"submit", list_new_request_ids(requests), "received"}; !event.request_ids.empty()) {
+    access_log_.record_event(submission.caller, event);
+  }
+}
+
 void RequestService::record_unconfirmed_requests(const Submission& submission, std::span<const NewRequest> requests,
                                                  const Error& error) {
-  AccessEvent event = {.action = "submit", .outcome = "unconfirmed"};
-  for (const NewRequest& request : requests) {
-    if (request.status.is_ok()) {
-      event.request_ids.push_back(request.record.id);
-    }
-  }
+  const AccessEvent event = {"submit", list_new_request_ids(requests), "unconfirmed"};
   if (!event.request_ids.empty() && (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kIoFailure)) {
     access_log_.record_event(submission.caller, event);
   }

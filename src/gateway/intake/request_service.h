@@ -135,6 +135,8 @@ class RequestService {
   Result<Acceptance> accept_upload(const Submission& submission, Bytes contents, imaging::FileDecoder* file,
                                    const InputDecoder& decode_input);
   void record_submission(const Submission& submission, const Result<Acceptance>& acceptance, Duration duration);
+  // Precedes the commit of `requests`, so that a crash leaves no stored request without an entry.
+  void record_received_requests(const Submission& submission, std::span<const NewRequest> requests);
   // Logs the ids of `requests` if their commit, which has failed with `error`, may still take effect.
   void record_unconfirmed_requests(const Submission& submission, std::span<const NewRequest> requests,
                                    const Error& error);
