@@ -170,3 +170,36 @@ def test_restored_request_is_evaluated_after_the_removal_of_a_lost_gateway(site)
     site.cluster.kill_node("gateway1")
     restore_and_start_early_gateway(site, restore_snapshot)
     assert read_status(site.early, request_id) == 503
+
+
+class UnawaitedGatewayError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnawaitedGatewayError, reason="only the stopped gateway has its registration")
+def test_restore_awaits_a_gateway_that_has_joined_after_the_backup(site):
+    site.late.wait_for_result(request_id := submit_scan(site.late))
+    site.cluster.kill_node("gateway0")
+    assert remove_gateway(site, "gateway0") == 0
+    restore_snapshot = take_snapshot(site.late)
+    site.cluster.restart_node("gateway0")
+    site.late.run_requests_command("erase", "--request-id", request_id)
+    restore_and_start_early_gateway(site, restore_snapshot)
+    if (status := read_status(site.early, request_id)) == "succeeded":
+        raise UnawaitedGatewayError
+    assert status in (404, 503)
+
+
+def test_restore_awaits_the_former_registration_of_a_gateway_that_has_lost_its_id_file(site):
+    """Nothing distinguishes that registration from the one of a stopped gateway with the same certificate."""
+    site.late.wait_for_result(request_id := submit_scan(site.late))
+    site.cluster.kill_node("gateway0")
+    id_file = site.late.tombstone_file.with_name(f"{site.late.tombstone_file.name}.id")
+    former_name = f"gateway0/{id_file.read_text()}"
+    id_file.unlink()
+    restore_and_start_early_gateway(site, take_snapshot(site.late))
+    site.cluster.restart_node("gateway0")
+    response = site.late.send_request(f"/v1/requests/{request_id}")
+    assert (response.status, f"wait for {former_name}," in response.json["error"]) == (503, True)
+    assert remove_gateway(site, former_name) == 0
+    assert read_final_status(site.late, request_id) == "succeeded"

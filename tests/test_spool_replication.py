@@ -8,6 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from conftest import wait_until
 from harness.loopback import reserve_address
 from harness.postgres import RUN_OPTIONS, Postgres, query_database
@@ -171,10 +172,9 @@ def set_upstream(standby, url):
     query_database(standby.url, "SELECT pg_reload_conf()")
 
 
-def test_two_standbys_keep_every_confirmed_scan_on_two_machines_through_successive_losses(hospital):
-    def confirm_scans():
-        return [wait_until(lambda: gateway.submit_scan(hospital.scans[0]).json.get("request_id"), 60) for _ in range(3)]
-
+@contextlib.contextmanager
+def add_second_standby(hospital):
+    """Restarts only gateway0."""
     primary, first, gateway = hospital.primary, hospital.primary.standby, hospital.gateways[0]
     with reserve_address() as address, contextlib.ExitStack() as stack:
         second = Postgres(primary.data_directory.parent, "second", address)
@@ -189,6 +189,39 @@ def test_two_standbys_keep_every_confirmed_scan_on_two_machines_through_successi
             gateway.config_file.read_text().replace(first.address, f"{first.address},{address}")
         )
         hospital.cluster.restart_node("gateway0")
+        yield second
+
+
+class LateConfirmationError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=LateConfirmationError, reason="a commit awaits the standby's timeout of 4 s")
+def test_silent_standby_delays_no_confirmation(hospital):
+    """The gateway queries either standby. A slow machine only lengthens the delay."""
+
+    def confirm_scan():
+        wait_until(lambda: hospital.gateways[0].submit_scan(hospital.scans[0]).status == 202, 120)
+
+    with add_second_standby(hospital) as second:
+        for standby in (hospital.primary.standby, second):
+            confirm_scan()
+            start_time_s = time.monotonic()
+            standby.signal_processes(signal.SIGSTOP)
+            try:
+                confirm_scan()
+            finally:
+                standby.signal_processes(signal.SIGCONT)
+            if time.monotonic() > start_time_s + 2:
+                raise LateConfirmationError
+
+
+def test_two_standbys_keep_every_confirmed_scan_on_two_machines_through_successive_losses(hospital):
+    def confirm_scans():
+        return [wait_until(lambda: gateway.submit_scan(hospital.scans[0]).json.get("request_id"), 60) for _ in range(3)]
+
+    primary, first, gateway = hospital.primary, hospital.primary.standby, hospital.gateways[0]
+    with add_second_standby(hospital) as second:
         request_ids = confirm_scans()
         set_upstream(first, "")  # It still answers queries.
         wait_until(lambda: query_database(primary.url, "SELECT count(*) FROM pg_stat_replication") == "1")

@@ -263,6 +263,22 @@ def test_permission_change_holds_no_report(gateway):
         assert list_hold_causes(gateway) == []
 
 
+class NeedlessHoldError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=NeedlessHoldError, reason="`cp -a` over the files leaves the same evidence")
+def test_owner_change_holds_no_report(gateway):
+    gateway.store_scans([create_scan()])
+    stop_gateway(gateway)
+    subprocess.run(["chown", "-R", str(gateway.data_directory.stat().st_uid), gateway.data_directory], check=True)
+    gateway.cluster.restart_node("gateway0")
+    causes = list_hold_causes(gateway)
+    if causes == ["restored_spool"]:
+        raise NeedlessHoldError
+    assert causes == []
+
+
 @pytest.mark.parametrize("clock_file_fault", [None, "deleted", "restored"])
 def test_permission_change_hides_no_copy_over_the_files(gateway, clock_file_fault):
     """Only a copy that preserves the mtime can restore the clock file unnoticed."""

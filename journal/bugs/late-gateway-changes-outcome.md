@@ -39,4 +39,7 @@ During the wait, an erased image that the backup lacks is evaluated and then era
 **Cost.** After a restore, a stopped or renamed gateway withholds every restored result until it starts or is removed. One more read per second and gateway. `find` still lists
 a restored request meanwhile, since an administrator needs it.
 
+A later tester (a model) noted that the loss of only `TOMBSTONE_FILE.id` also makes the next restore wait. That is reproduced, and intended: the former registration looks like that of a stopped
+gateway with the same certificate and path, whose erasures a wrong guess would undo. The 503 names the registration, and `remove-gateway` ends the wait.
+
 **Tests.** `tests/test_late_gateways.py`, which replaces the script, and `test_moved_backup_keeps_the_failure_of_its_pending_request`.
