@@ -691,16 +691,13 @@ class MisfiledWithoutAlertError(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=MisfiledWithoutAlertError, reason="the expiry deletes the image's identifiers")
-@pytest.mark.parametrize("is_sent", [False, True], ids=["only_in_the_pacs", "ineligible"])
-def test_correction_without_a_request_after_the_expiry_is_alerted(run_twinfer, start_cluster, model, is_sent):
+def test_correction_without_a_request_after_the_expiry_is_alerted(run_twinfer, start_cluster, model):
     settings = [*SETTINGS, "result_retention_hours=0.0001"]
     with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as gateway:
         submit_scan(gateway, scan := create_patient_scan())
         gateway.pacs.wait_for_report(scan)
         wait_until(lambda: not gateway.send_request("/v1/status").json["recent_requests"], 120)
-        correction = move_series(gateway, scan)
-        if is_sent:
-            store_scan(gateway, change_scan(correction, BodyPartExamined="KNEE"))
+        move_series(gateway, scan)
         time.sleep(2)  # Four recheck intervals.
         if not list_alerts(gateway):
             raise MisfiledWithoutAlertError

@@ -186,3 +186,12 @@ def test_index_of_the_pacs_reverts_no_correction(gateway, accession_number):
     gateway.store_scans([correction])
     (report,) = wait_until(lambda: pacs.stored_reports[1:], 120)
     assert (report.AccessionNumber, report.PatientName) == (accession_number, name)
+
+
+def test_failed_search_for_a_copy_defers_the_report_until_it_counts_as_refused(gateway):
+    gateway.pacs.allow_retrieval()
+    gateway.pacs.index.select_query_status = lambda query: 0xC000 if query.get("StudyDate") else SUCCESS
+    times = {"StudyDate": "20240301", "StudyTime": "101500", "AcquisitionDateTime": "20240301101533"}
+    gateway.store_scans([scan := create_scan(**times)])
+    assert "C-FIND with status C000" in gateway.wait_for_deferral(scan)
+    gateway.pacs.wait_for_report(scan, 120)

@@ -435,3 +435,40 @@ def test_moved_backup_keeps_the_failure_of_its_pending_request(gateways):
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     assert shared.wait_for_result(request_id)["status"] == "failed"
+
+
+def test_move_applies_the_copy_of_the_tombstone_file(gateways, tmp_path, monkeypatch):
+    moving, shared = gateways
+    (cache_directory := tmp_path / "cache").mkdir()
+    with monkeypatch.context() as patch:  # Only the service has that variable.
+        patch.setenv("CACHE_DIRECTORY", str(cache_directory))
+        moving.cluster.kill_node("gateway0")
+        moving.cluster.restart_node("gateway0")
+        moving.store_scans([create_scan(PatientID="ERASED"), create_scan(1, PatientID="KEPT")])
+        moving.cluster.kill_node("gateway0")
+        moving.cluster.database_url = None
+        restore_snapshot, contents = take_snapshot(moving), moving.tombstone_file.read_bytes()
+        moving.cluster.restart_node("gateway0")
+        moving.run_requests_command("erase", "--patient-id", "ERASED")
+        moving.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    moving.tombstone_file.write_bytes(contents)
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    responses = [
+        shared.send_request("/v1/requests/find", json.dumps({"patient_id": name})) for name in ("ERASED", "KEPT")
+    ]
+    assert [response.json["request_count"] for response in responses] == [0, 1]
+
+
+def test_moved_original_stays_earlier_than_its_corrected_copy(gateways):
+    moving, shared = gateways
+    original = create_scan(PatientID="WRONG", AcquisitionDateTime="20240301101533")
+    uids = {f"{level}InstanceUID": f"2.25.{index}" for index, level in enumerate(["Study", "Series", "SOP"], 1)}
+    moving.store_scans([original])
+    moving.cluster.kill_node("gateway0")
+    shared.store_scans([change_scan(original, PatientID="RIGHT", **uids)])
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving, deferred_count=1) == ["RIGHT"]

@@ -16,4 +16,7 @@ The same tester saw that the status `C000` for the search of notes or copies cou
 (`test_failed_search_for_notes_defers_the_report`).
 
 That first included the search for a copy's study. A tester of the change (a model) showed that a PACS which forbids queries without a patient or study then got no report at all
-(`refused_open_query_withholds_reports`). That query's `C000` counts as a refusal again, so a transient one hides a copy until the next recheck.
+(`refused_open_query_withholds_reports`). That query's `C000` then counted as a refusal again, so a transient one gave the former patient a report
+(`failed_open_query_hides_copy`, by an independent tester of the connectors, a model). It now defers the report until all such searches, or those for its study's time, have failed for 30 s.
+No status tells a longer fault from a refusal. The cost is that delay for the first reports after each start, in a PACS that forbids the search.
+See `test_failed_search_for_a_copy_defers_the_report_until_it_counts_as_refused` and `SearchFailuresTest`.

@@ -52,9 +52,10 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
     TWINFER_ASSIGN_OR_RETURN(spool, Spool::open_spool(config.spool));
     TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
     TWINFER_RETURN_IF_ERROR(check_tombstone_path(*spool));
+    const std::filesystem::path copy_path = get_tombstone_copy_path(get_cache_directory());
+    TWINFER_RETURN_IF_ERROR(store_tombstone_copy_path(*spool, copy_path));
     TWINFER_RETURN_IF_ERROR(open_tombstone_file(spool->get_database(), config.spool.tombstone_file,
-                                                config.service.access_log_file,
-                                                get_tombstone_copy_path(get_cache_directory())));
+                                                config.service.access_log_file, copy_path));
     TWINFER_ASSIGN_OR_RETURN(
         request_log, RequestLog::open_file(get_request_log_path(config.spool.tombstone_file), config.spool.retention));
     if (spool->is_shared()) {

@@ -13,6 +13,22 @@ struct ExposureCopies {
   std::vector<std::string> request_ids;  // Of the copies in the spool, also of those that have left the PACS.
 };
 
+// "Unable to process" answers the search by Study Date and Time in a PACS that forbids it, and also after a fault. Only
+// a lasting failure is a refusal. Thread-safe.
+class SearchFailures {
+ public:
+  static constexpr Duration kMinRefusalDuration = std::chrono::seconds(30);
+
+  // Returns whether all searches, or those for `study_time`, have failed for kMinRefusalDuration.
+  bool record_failure(const std::string& study_time, TimePoint time);
+  void record_success(const std::string& study_time);
+
+ private:
+  std::mutex mutex_;
+  std::optional<TimePoint> first_failure_time_;  // Since the last success.
+  std::map<std::string, TimePoint> first_failure_times_;
+};
+
 // Whether a rejection note lists `image`, which is in the STUDY match `study`. Such an image is no copy.
 using RejectionTest = std::function<Result<bool>(DcmDataset& study, const wire::ImageIdentifiers& image)>;
 
@@ -20,6 +36,6 @@ using RejectionTest = std::function<Result<bool>(DcmDataset& study, const wire::
 // retrieval.
 Result<ExposureCopies> find_exposure_copies(PacsClient& client, ImageRetriever& retriever, SpoolDatabase& database,
                                             const RecheckedRequest& request, const RejectionTest& is_rejected,
-                                            std::chrono::seconds timeout);
+                                            SearchFailures& failures, std::chrono::seconds timeout);
 
 }  // namespace twinfer::gateway

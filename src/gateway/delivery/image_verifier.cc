@@ -8,6 +8,7 @@
 #include "gateway/rendering/rejection_note.h"
 #include "gateway/spool/expired_reports.h"
 #include "gateway/spool/rejection_notes.h"
+#include "gateway/spool/study_state.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/dataset.h"
 #include "imaging/dicom/terms.h"
@@ -18,11 +19,28 @@ namespace {
 
 constexpr const char* kExclusionCause = "the PACS has the image with attributes that the model excludes";
 
+// A correction may reach the gateway before the PACS. After this time, the PACS's values count as updates, since it may
+// keep its own, and since a sender may have repeated a former version.
+constexpr Duration kMaxCorrectionLag = std::chrono::seconds(30);
+
 ImageVerdict create_conflict(std::string cause) { return {ImageState::kConflicting, std::move(cause)}; }
 
 Result<bool> read_rejection(SpoolDatabase& database, const wire::ImageIdentifiers& image) {
   return database.run_read(
       [&](Transaction& transaction) -> Result<bool> { return is_image_rejected(transaction, image); });
+}
+
+// An unknown term may stand beside a coded region that `answer` lacks.
+bool has_excluded_body_part(const RecheckedRequest& request, const imaging::DicomAttributes& answer) {
+  if (request.version == nullptr || !imaging::has_known_body_part(imaging::list_body_parts(answer.body_part))) {
+    return false;
+  }
+  const std::string& modality = request.stored.origin().identifiers().modality();
+  const Status status = imaging::check_attributes(
+      {.modality = modality.empty() ? answer.modality : modality, .body_part = answer.body_part},
+      request.version->manifest.eligibility, {});
+  return !status.is_ok() &&
+         imaging::find_ineligibility_cause(status.get_error()) == imaging::IneligibilityCause::kBodyPart;
 }
 
 // Absent unless the pixels or the attributes of the PACS's `file` of the image contradict the request.
@@ -37,7 +55,11 @@ std::optional<ImageVerdict> compare_file(const RetrievedImage& file, const Reche
                         .has_other_pixels = true};
   }
   // The site's lists may have changed since the acceptance, and say nothing against a result.
-  if (request.version != nullptr && !image.content_tags().empty() && retrieved.content_tags() != image.content_tags()) {
+  // Release 0.3.0 stored no tags, so only a refused correction or the body part shows a change.
+  const bool has_changed = image.content_tags().empty()
+                               ? request.stored.is_image_outdated() || has_excluded_body_part(request, file.attributes)
+                               : retrieved.content_tags() != image.content_tags();
+  if (request.version != nullptr && has_changed) {
     const Status status = imaging::check_attributes(
         file.attributes, request.version->manifest.eligibility,
         {.body_parts = imaging::TermSet{imaging::kAnyTerm}, .approved_views = approved_views});
@@ -70,6 +92,25 @@ std::optional<ImageVerdict> compare_files(const std::vector<RetrievedImage>& fil
                       true};
 }
 
+// Whether one of the updates in `study` would undo the correction of `former` to `image`.
+bool reverts_correction(DcmDataset& study, const wire::ImageIdentifiers& image, const wire::ImageIdentifiers& former) {
+  const wire::ImageIdentifiers update = get_image_identifiers(imaging::read_attribute_fields(study));
+  const auto is_reverted = [](const std::string& updated, const std::string& own, const std::string& former_value) {
+    return !updated.empty() && updated == former_value && updated != own;
+  };
+  return is_reverted(update.accession_number(), image.accession_number(), former.accession_number()) ||
+         is_reverted(update.name_tag(), image.name_tag(), former.name_tag()) ||
+         is_reverted(update.birth_date_tag(), image.birth_date_tag(), former.birth_date_tag());
+}
+
+// No report takes these numbers from the PACS. It does take another accession number.
+bool has_other_order(const RetrievedImage& file, const imaging::DicomAttributes& source) {
+  const wire::Hl7Subject subject = create_hl7_subject(source);
+  const wire::Hl7Subject file_subject = create_hl7_subject(file.attributes);
+  return (file_subject.accession_number().empty() || file_subject.accession_number() == subject.accession_number()) &&
+         has_other_order_number(file_subject, subject);
+}
+
 enum class Exclusion : uint8_t { kNone, kPossible, kConfirmed };
 
 // Without a retrieval. `answer` may lack any attribute, so it shows only a body part, or which of two known versions
@@ -77,15 +118,9 @@ enum class Exclusion : uint8_t { kNone, kPossible, kConfirmed };
 Exclusion find_exclusion(const RecheckedRequest& request, const imaging::DicomAttributes& answer) {
   wire::ImageIdentifiers image = request.stored.origin().identifiers();
   const bool has_changed = has_other_content(image, answer);
-  // An unknown term may stand beside a coded region that the answer lacks.
-  if (has_changed && request.version != nullptr &&
-      imaging::has_known_body_part(imaging::list_body_parts(answer.body_part))) {
-    const Status status = imaging::check_attributes({.modality = image.modality(), .body_part = answer.body_part},
-                                                    request.version->manifest.eligibility, {});
-    if (!status.is_ok() &&
-        imaging::find_ineligibility_cause(status.get_error()) == imaging::IneligibilityCause::kBodyPart) {
-      return Exclusion::kConfirmed;
-    }
+  const bool may_have_changed = image.content_tags().empty() && request.stored.is_image_outdated();
+  if ((has_changed || may_have_changed) && has_excluded_body_part(request, answer)) {
+    return Exclusion::kConfirmed;
   }
   image.set_content_tags(request.stored.ineligible_content_tags());
   if (!request.stored.is_image_outdated() || !request.stored.has_ineligible_content_tags() ||
@@ -227,7 +262,8 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
   std::optional<ImageVerdict> conflict;
   bool may_be_excluded = false;
   if (may_be_outdated || is_contradicted || has_other_content(query.image, verdict.attributes) ||
-      retriever.has_retrieved(uids)) {
+      retriever.has_retrieved(uids) ||
+      (query.image.content_tags().empty() && has_excluded_body_part(request, verdict.attributes))) {
     TWINFER_ASSIGN_OR_RETURN(const std::vector<RetrievedImage> files, retriever.retrieve_images(uids));
     if (files.empty() && is_contradicted) {
       return Error{ErrorCode::kUnavailable, "the PACS has contradicted the image, and now allows no retrieval of it"};
@@ -238,6 +274,10 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
     }
     may_be_excluded = exclusion == Exclusion::kPossible;
     conflict = compare_files(files, request, query.image, config_.filter.approved_views);
+    if (!conflict && query.changes_order && !files.empty() &&
+        std::ranges::all_of(files, [&](const RetrievedImage& file) { return has_other_order(file, *query.source); })) {
+      conflict = create_conflict("the PACS has the image with another order number");
+    }
   }
   // An administrator who releases a report has overruled its notes.
   if (!conflict && !request.stored.skips_query()) {
@@ -256,11 +296,17 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
                              find_rejection(client, retriever, study, {.image = copy, .timeout = query.timeout}));
     return rejection ? true : read_rejection(database_, copy);
   };
-  TWINFER_ASSIGN_OR_RETURN(ExposureCopies copies,
-                           find_exposure_copies(client, retriever, database_, request, is_rejected, query.timeout));
+  TWINFER_ASSIGN_OR_RETURN(ExposureCopies copies, find_exposure_copies(client, retriever, database_, request,
+                                                                       is_rejected, search_failures_, query.timeout));
   TWINFER_ASSIGN_OR_RETURN(std::vector<RequestId> former_result_ids,
                            find_misfiled_results(client, database_, request, query, verdict.accession_number));
-  return RecheckVerdict{std::move(verdict), std::move(copies), std::move(former_result_ids), may_be_excluded};
+  bool may_be_rejected = false;
+  if (query.source == nullptr && request.stored.has_other_patients_note() && request.stored.released_notes().empty() &&
+      !request.stored.report_reference().empty()) {
+    TWINFER_ASSIGN_OR_RETURN(may_be_rejected, read_rejection(database_, query.image));
+  }
+  return RecheckVerdict{std::move(verdict), std::move(copies), std::move(former_result_ids), may_be_excluded,
+                        may_be_rejected};
 }
 
 ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, const imaging::DicomAttributes& source,
@@ -274,12 +320,35 @@ ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, cons
   // A delayed copy of a former version looks like a correction.
   const bool is_correction = !request.stored.superseded_ids().empty();
   const bool may_be_outdated = request.event_number <= start_event_count_ || is_correction;
-  Result<RecheckVerdict> verdict = verify_image(
-      client, request,
-      {.image = get_image_identifiers(source), .source = &source, .timeout = timeout, .is_correction = is_correction},
-      may_be_outdated);
+  const std::vector<std::string> former_ids(request.stored.superseded_ids().begin(),
+                                            request.stored.superseded_ids().end());
+  const Result<std::vector<RecheckedRequest>> predecessors =
+      is_correction ? read_rechecked_requests(database_, former_ids) : std::vector<RecheckedRequest>();
+  if (!predecessors.is_ok()) {
+    return {ImageState::kFailed, predecessors.get_error().message};
+  }
+  const wire::ImageIdentifiers image = get_image_identifiers(source);
+  const bool changes_order = std::ranges::any_of(*predecessors, [&](const RecheckedRequest& former) {
+    return former.stored.has_order_digest() && former.stored.order_digest() != request.stored.order_digest();
+  });
+  // Precedes the query, which may be slow.
+  const bool may_precede_pacs =
+      database_.get_time() < WallTime(WallTime::duration(request.stored.acceptance_time_us())) + kMaxCorrectionLag;
+  Result<RecheckVerdict> verdict = verify_image(client, request,
+                                                {.image = image,
+                                                 .source = &source,
+                                                 .timeout = timeout,
+                                                 .is_correction = is_correction,
+                                                 .changes_order = changes_order},
+                                                may_be_outdated);
   if (!verdict.is_ok()) {
     return {ImageState::kFailed, verdict.get_error().message};
+  }
+  if (verdict->state == ImageState::kPresent && may_precede_pacs &&
+      std::ranges::any_of(*predecessors, [&](const RecheckedRequest& former) {
+        return reverts_correction(*verdict->study, image, former.stored.origin().identifiers());
+      })) {
+    return create_conflict("the PACS has the image's former name, birth date or accession number");
   }
   if (verdict->copies.may_be_original) {
     return create_conflict("the PACS has the image's exposure under another patient too");
@@ -312,6 +381,26 @@ Result<RecheckVerdict> ImageVerifier::verify_sent_report(PacsClient& client, con
       searches_study || !request.stored.superseding_id().empty() || request.stored.is_image_outdated();
   return verify_image(client, request, std::move(query),
                       has_other_version && !request.stored.report_reference().empty());
+}
+
+Result<bool> ImageVerifier::detect_replaced_pixels(PacsClient& client, RecheckedRequest& request,
+                                                   std::chrono::seconds timeout) {
+  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+  // A release before 0.4.0 stored neither the SOP class nor whether the image was lossy.
+  if (request.version == nullptr || image.is_lossy() || image.sop_class_uid().empty()) {
+    return false;
+  }
+  ImageRetriever retriever(client, service_, Priority::kBackfill, request.version.get(), image.sop_class_uid(),
+                           timeout);
+  const Result<std::vector<RetrievedImage>> files = retriever.retrieve_images(get_instance_uids(image));
+  const std::optional<ImageVerdict> conflict =
+      files.is_ok() ? compare_files(*files, request, image, config_.filter.approved_views) : std::nullopt;
+  if (!conflict || !conflict->has_other_pixels) {
+    return false;
+  }
+  TWINFER_RETURN_IF_ERROR(mark_contradicted(database_, request.id));
+  request.stored.set_is_contradicted(true);
+  return true;
 }
 
 Result<std::shared_ptr<const imaging::Preview>> ImageVerifier::retrieve_preview(PacsClient& client,

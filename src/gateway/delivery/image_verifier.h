@@ -14,6 +14,7 @@ struct RecheckVerdict : ImageVerdict {
   std::vector<RequestId>
       former_result_ids;         // The expired requests whose results may be under a former patient or order.
   bool may_be_excluded = false;  // Nothing shows whether the PACS has an ineligible correction that has arrived.
+  bool may_be_rejected = false;  // A note under another patient lists the image, or else a former version of it.
 };
 
 // Does nothing if `ids` is empty, or if `state` has another alert.
@@ -30,6 +31,9 @@ class ImageVerifier {
   // With `searches_study`, the image may be in any series.
   Result<RecheckVerdict> verify_sent_report(PacsClient& client, const RecheckedRequest& request, bool searches_study,
                                             std::chrono::seconds timeout);
+  // Retrieves the image, and marks the request as contradicted if it has other pixels. Returns whether it has. No query
+  // shows such a change. A failed retrieval is no evidence, and no error.
+  Result<bool> detect_replaced_pixels(PacsClient& client, RecheckedRequest& request, std::chrono::seconds timeout);
   // Submits the PACS's file of the request's image, like a resend. Does nothing if the PACS allows no retrieval.
   Status resubmit_image(PacsClient& client, const RecheckedRequest& request, std::chrono::seconds timeout);
   // From the PACS's file of the image with `source`. Null unless it allows a retrieval, and has the scored pixels.
@@ -51,6 +55,7 @@ class ImageVerifier {
   RequestService& service_;
   DicomIntake& intake_;
   SpoolDatabase& database_;
+  SearchFailures search_failures_;
   // A request up to this number may come from a snapshot that has lost its correction.
   const uint64_t start_event_count_;
 };

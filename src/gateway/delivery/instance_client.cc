@@ -10,6 +10,9 @@
 namespace twinfer::gateway {
 namespace {
 
+// A PACS that fails for longer leaves the overlay reduced, as one without C-GET does.
+constexpr uint32_t kMaxPreviewRetryCount = 8;
+
 class InstanceClient final : public DestinationClient {
  public:
   using DestinationClient::DestinationClient;
@@ -73,13 +76,18 @@ class InstanceClient final : public DestinationClient {
     const std::shared_future<Result<imaging::Preview>> decoding = context_.previews.decode_preview(report.preview);
     const Result<imaging::Preview>& preview = decoding.get();
     std::shared_ptr<const imaging::Preview> full_preview;
+    Status retrieval_status;
     if (report.is_preview_reduced && !report.skips_query) {
       const auto retrieved =
           context_.verifier.retrieve_preview(pacs_client_, report.record, confirmed.image, confirmed.response_timeout);
       full_preview = retrieved.is_ok() ? *retrieved : nullptr;
+      if (!retrieved.is_ok() && report.refusal_count < kMaxPreviewRetryCount) {
+        retrieval_status = retrieved.get_error();
+      }
     }
     const Result<std::unique_ptr<DcmDataset>> dataset =
-        preview.is_ok()
+        !retrieval_status.is_ok() ? retrieval_status.get_error()
+        : preview.is_ok()
             ? build_secondary_capture(report.record, report.delivery_context, full_preview ? *full_preview : *preview)
             : preview.get_error();
     if (!dataset.is_ok()) {  // So that a retry omits the report.

@@ -48,6 +48,7 @@ struct ImageQuery {
   imaging::TermSet views = {imaging::kAnyTerm};  // Another one that the PACS has set gives kConflicting.
   std::chrono::seconds timeout{};
   bool is_correction = false;              // The PACS may still index the attributes of the former version.
+  bool changes_order = false;              // It has `source`, and its order differs from that of the former version.
   AttributeRetriever retrieve_attributes;  // For what the answers leave open.
 };
 

@@ -2,11 +2,15 @@
 
 #include <fmt/ranges.h>
 
+#include "gateway/core/image_identifiers.h"
 #include "gateway/core/input_codec.h"
 #include "gateway/delivery/report_retraction.h"
+#include "gateway/delivery/unknown_reports.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/patient_digests.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
+#include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -111,6 +115,20 @@ Result<RecheckState> check_changed_report_uids(RecheckContext& context, const Re
   return state;
 }
 
+// The result is wrong. A lost request may have sent the same one, or that of another image.
+Result<RecheckState> check_unknown_reports(RecheckContext& context, const RecheckedRequest& request,
+                                           RecheckState state) {
+  TWINFER_ASSIGN_OR_RETURN(const std::set<std::string> uids,
+                           find_unknown_reports(context.client, context.database, request, kRecheckResponseTimeout));
+  if (!uids.empty()) {
+    request_review(state,
+                   fmt::format("the PACS no longer has the image as it was scored, and its study has the reports {}, "
+                               "whose requests the restored spool lacks; remove the image's reports and overlays",
+                               fmt::join(uids, ", ")));
+  }
+  return state;
+}
+
 // The other destinations answer no query and may ignore a retraction, and a RIS may have merged the two patients
 // itself, so a person decides. At `replaced_destinations`, a successor with the same patient gives the right result.
 RecheckState add_copy_alert(const RecheckContext& context, const RecheckedRequest& request, RecheckState state,
@@ -120,8 +138,9 @@ RecheckState add_copy_alert(const RecheckContext& context, const RecheckedReques
     return replaced_destinations.contains(name) &&
            (!context.copy_associations.contains(name) || std::ranges::count(state.noted_destinations(), name) > 0);
   });
-  if (state.is_orphaned() && state.alert() == RecheckState::ALERT_NONE && !destinations.empty() &&
-      !request.stored.is_copy_alert_acknowledged()) {
+  const bool is_acknowledged = request.stored.is_copy_alert_acknowledged() &&
+                               state.merged_patient_tag() == request.stored.recheck().merged_patient_tag();
+  if (state.is_orphaned() && state.alert() == RecheckState::ALERT_NONE && !destinations.empty() && !is_acknowledged) {
     state.set_alert(RecheckState::ALERT_COPY_ORPHANED);
     state.set_alert_detail(
         fmt::format("the PACS no longer has the image under its patient and as it was scored, and its result may "
@@ -199,11 +218,17 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   state.clear_is_report_check_due();
   state.set_is_orphaned(verdict.state != ImageState::kPresent);
   state.set_is_image_absent(verdict.state == ImageState::kAbsent && !verdict.has_image);
+  if (!verdict.has_several_patients) {
+    const bool is_merged = verdict.state == ImageState::kConflicting && verdict.has_image && verdict.study != nullptr;
+    state.set_merged_patient_tag(
+        is_merged ? compute_patient_tag(get_image_identifiers(imaging::read_attribute_fields(*verdict.study))) : "");
+  }
   state.set_is_duplicate_acknowledged(state.is_duplicate_acknowledged() &&
                                       (verdict.copies.has_copy || !verdict.former_result_ids.empty()));
   if (!verdict.has_image) {
     TWINFER_ASSIGN_OR_RETURN(state, handle_wrong_result(context, request, state, verdict, instances));
     TWINFER_ASSIGN_OR_RETURN(state, check_changed_report_uids(context, request, state));
+    TWINFER_ASSIGN_OR_RETURN(state, check_unknown_reports(context, request, state));
   } else if (verdict.has_several_patients && !instances.empty()) {
     state = set_alert(state, RecheckState::ALERT_SEVERAL_PATIENTS, instances,
                       "the study is under several patients, and a rejection note would apply to each");
@@ -226,6 +251,11 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
     request_review(state,
                    "the model excludes a correction of the image, which the PACS neither confirms nor allows to "
                    "retrieve; if it has that correction, remove the result at each destination");
+  }
+  if (verdict.may_be_rejected) {
+    request_review(state,
+                   "a rejection note under another patient lists the image; unless it rejects a former version, remove "
+                   "the result at each destination");
   }
   std::set<std::string> replaced_destinations;
   if (has_successor && verdict.has_other_pixels) {

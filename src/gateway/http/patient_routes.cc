@@ -104,17 +104,27 @@ Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& re
   TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches_to_change(context, request, "erase"));
   const RequestSelector selector = matches.selector.value();
   SpoolDatabase& database = context.spool.get_database();
-  if (const Status status = prepare_erasure(context.delivery_service, database, matches); !status.is_ok()) {
+  // Without a match, only the expired results show whether the selection has one patient.
+  const bool has_matches = !matches.requests.empty() || !matches.exclusions.empty();
+  Result<std::vector<std::string>> expired_keys =
+      has_matches ? std::vector<std::string>() : select_expired_reports(database, matches);
+  if (const Status status = expired_keys.is_ok() ? prepare_erasure(context.delivery_service, database, matches)
+                                                 : expired_keys.get_error();
+      !status.is_ok()) {
     context.service.get_access_log().record_event(request.caller, {"erase", matches.list_request_ids(), "refused"});
     return status.get_error();
   }
+  const SearchResult selection = matches;  // A match may expire before its erasure.
   Status status = apply_change(context, request, "erase", matches,
                                [&] { return erase_requests(database, matches, request.receipt); });
   const auto log_copies = [&](const SearchResult& copies) {
     context.service.get_access_log().record_event(request.caller, create_change_event("erase", copies));
   };
   status = status.is_ok() ? erase_late_copies(database, selector, matches, log_copies, request.receipt) : status;
-  status = status.is_ok() ? erase_expired_reports(database, selector) : status;
+  if (status.is_ok()) {
+    expired_keys = has_matches ? select_expired_reports(database, selection) : expired_keys;
+    status = expired_keys.is_ok() ? erase_expired_reports(database, *expired_keys) : expired_keys.get_error();
+  }
   const Status recheck_status = recheck_erased_requests(context, selector, matches);
   status = status.is_ok() ? recheck_status : status;
   if (status.is_ok()) {

@@ -2,6 +2,7 @@
 #include "gateway/delivery/delivery_service.h"
 #include "gateway/http/explanation.h"
 #include "gateway/http/routes.h"
+#include "gateway/spool/expired_alerts.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -28,8 +29,14 @@ Result<HttpResponse> list_rechecked_reports(const RouteContext& context, HttpReq
 
 Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id,
                                       size_t max_count) {
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<RecheckedRequest> requests,
+  TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> requests,
                            list_marked_requests(spool.get_database(), mark, after_id, max_count));
+  if (mark == RecheckMark::kMisfiled) {
+    TWINFER_ASSIGN_OR_RETURN(const auto alerts, list_expired_alerts(spool.get_database(), after_id, max_count));
+    requests.insert(requests.end(), alerts.begin(), alerts.end());
+    std::ranges::sort(requests, {}, [](const RecheckedRequest& request) { return request.id.to_bytes(); });
+    requests.resize(std::min(requests.size(), max_count));
+  }
   Json descriptions = Json::array();
   for (const RecheckedRequest& request : requests) {
     const wire::ImageIdentifiers& image = request.stored.origin().identifiers();

@@ -4,6 +4,7 @@
 #include "gateway/delivery/delivery_service.h"
 #include "gateway/http/routes.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/expired_alerts.h"
 #include "gateway/spool/gateway_registry.h"
 
 namespace twinfer::gateway {
@@ -163,8 +164,9 @@ Result<HttpResponse> acknowledge_alert(const RouteContext& context, HttpRequest&
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "acknowledge_alert"));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
-  return run_report_action(context, request, "acknowledge_alert", id, [&] {
-    return count_single_report(acknowledge_copy_alert(context.spool.get_database(), id));
+  return run_report_action(context, request, "acknowledge_alert", id, [&]() -> Result<size_t> {
+    TWINFER_ASSIGN_OR_RETURN(const bool has_expired, acknowledge_expired_alert(context.spool.get_database(), id));
+    return count_single_report(has_expired ? Status() : acknowledge_copy_alert(context.spool.get_database(), id));
   });
 }
 

@@ -128,9 +128,10 @@ Result<TombstoneBatch> import_access_log(SpoolDatabase& database, const std::fil
 }  // namespace
 
 Status open_tombstone_file(SpoolDatabase& database, const std::filesystem::path& tombstone_file,
-                           const std::filesystem::path& access_log_file, const std::filesystem::path& copy_file) {
+                           const std::filesystem::path& access_log_file, const std::filesystem::path& copy_file,
+                           bool updates_copy) {
   return database.get_tombstones().open_file(
-      tombstone_file, [&] { return import_access_log(database, access_log_file); }, copy_file);
+      tombstone_file, [&] { return import_access_log(database, access_log_file); }, copy_file, updates_copy);
 }
 
 }  // namespace twinfer::gateway

@@ -9,6 +9,7 @@ namespace twinfer::gateway {
 // those of an exclusion or a stored request whose command has failed, and of a request that a resend has confirmed
 // since.
 Status open_tombstone_file(SpoolDatabase& database, const std::filesystem::path& tombstone_file,
-                           const std::filesystem::path& access_log_file, const std::filesystem::path& copy_file = {});
+                           const std::filesystem::path& access_log_file, const std::filesystem::path& copy_file = {},
+                           bool updates_copy = true);
 
 }  // namespace twinfer::gateway

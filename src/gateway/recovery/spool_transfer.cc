@@ -42,6 +42,7 @@ RequestContents export_request(Transaction& transaction, const RequestRow& row, 
   stored.clear_last_submission_number();  // The target has its own event numbers.
   stored.set_move_id(transaction.get_state().move_id());
   stored.set_report_reference(find_report_reference(transaction, row));
+  stored.set_may_lack_transmissions(may_lack_transmissions(transaction, row));
   // A resend then gets a report.
   stored.set_is_withdrawn(stored.is_withdrawn() || convert_to_record(transaction, row).is_report_lost);
   if (RequestState(stored.state()) == RequestState::kPending &&
@@ -322,7 +323,9 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
     return add_context(add_recovery_hint(status.get_error()), "cannot move the spool");
   }
   TWINFER_RETURN_IF_ERROR(check_tombstone_path(**source));
-  TWINFER_RETURN_IF_ERROR(open_tombstone_file((*source)->get_database(), options.tombstone_file, access_log_file));
+  TWINFER_ASSIGN_OR_RETURN(const std::string copy_path, read_tombstone_copy_path(**source));
+  TWINFER_RETURN_IF_ERROR(open_tombstone_file((*source)->get_database(), options.tombstone_file, access_log_file,
+                                              copy_path, /*updates_copy=*/false));
   // Other gateways evaluate the moved requests before this one starts.
   if (const auto log_path = get_request_log_path(options.tombstone_file); std::filesystem::exists(log_path, error)) {
     TWINFER_ASSIGN_OR_RETURN(const auto request_log, RequestLog::open_file(log_path, options.retention));

@@ -5,6 +5,7 @@
 #include "gateway/core/input_codec.h"
 #include "gateway/core/statistics.h"
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/expired_reports.h"
 #include "gateway/spool/gateway_registry.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
@@ -269,6 +270,39 @@ Result<Acceptance> accept_request(AdmissionAttempt& attempt, const NewRequest& r
   return Acceptance{std::move(record)};
 }
 
+// The sender then repeats the image.
+bool is_temporary_refusal(const Error& cause) {
+  return cause.code != ErrorCode::kInvalidArgument && !imaging::find_ineligibility_cause(cause);
+}
+
+bool is_final_refusal(const Result<Acceptance>& result) {
+  return !result.is_ok() && !is_temporary_refusal(result.get_error());
+}
+
+// `results` are those of `requests`, of which at least one is a final refusal.
+Status alert_expired_results(SpoolDatabase& database, std::span<const NewRequest> requests,
+                             std::span<const Result<Acceptance>> results) {
+  RefusedImage image = {.identifiers = requests.front().origin.identifiers(),
+                        .may_get_request = !std::ranges::all_of(results, is_final_refusal)};
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const NewRequest& request = requests[index];
+    if (!is_final_refusal(results[index]) || request.record.version == nullptr) {
+      continue;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const ImageInspection inspection, request.inspect_image(request.record.version->manifest));
+    if (inspection.input) {
+      image.input_checksums.insert(compute_input_checksum(*inspection.input));
+    }
+    if (inspection.is_ineligible) {
+      image.ineligible_model_names.insert(request.model_name);
+    }
+  }
+  return database.run_concurrent({}, [&](Transaction& transaction) {
+    alert_corrected_reports(transaction, image);
+    return Status();
+  });
+}
+
 // For a model that the submission omits, only a report that it withdraws or holds needs an exclusion. That then links
 // the model's requests to the corrected patient.
 Status refuse_image(AdmissionAttempt& attempt, const ModelPart& part, const Error& cause, std::span<RequestRow> rows) {
@@ -282,7 +316,7 @@ Status refuse_image(AdmissionAttempt& attempt, const ModelPart& part, const Erro
   wire::Exclusion exclusion;
   exclusion.set_model_name(part.model_name);
   exclusion.set_cause(cause.message);
-  exclusion.set_is_temporary(cause.code != ErrorCode::kInvalidArgument && !imaging::find_ineligibility_cause(cause));
+  exclusion.set_is_temporary(is_temporary_refusal(cause));
   exclusion.set_client_name(attempt.first_request.origin.client_name());
   exclusion.set_message_id(attempt.order.message_id);
   *exclusion.mutable_identifiers() = attempt.get_image();
@@ -325,6 +359,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   std::vector<Result<Acceptance>> results;
   bool has_related_rows = false;
   bool needs_space = false;
+  bool may_correct_expired = false;
   std::optional<TombstoneBatch> new_tombstones;  // A new image corrects nothing, so it does not depend on the file.
   const auto attempt_admission = [&](Transaction& transaction) -> Status {
     AdmissionAttempt attempt = {transaction, options_, requests.front(), inputs};
@@ -355,6 +390,8 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
       }
     }
     needs_space = attempt.needs_space;
+    may_correct_expired = identity != nullptr && std::ranges::any_of(results, is_final_refusal) &&
+                          may_have_expired_report(transaction, attempt.get_image());
     if (has_related_rows || attempt.has_note) {
       new_tombstones = transaction.get_tombstones().list_new_tombstones(transaction);
     }
@@ -372,6 +409,9 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
   } while (!missing_versions.empty());
   if (new_tombstones) {
     TWINFER_RETURN_IF_ERROR(database_.get_tombstones().sync_corrections(*new_tombstones));
+  }
+  if (may_correct_expired) {
+    TWINFER_RETURN_IF_ERROR(alert_expired_results(database_, requests, results));
   }
   if (needs_space) {  // A failure shows in the spool's health, and the next scan repeats it.
     std::ignore = reduce_stalled_previews(database_);
@@ -411,6 +451,8 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
         std::erase_if(rows, [&](const RequestRow& row) {
           return row.stored && !row.stored->released_notes().empty() && !is_report_rejected(transaction, row);
         });
+      } else {
+        alert_rejected_reports(transaction, image.study_instance_uid(), listed_uids);
       }
       mark_rejected_images(transaction, note, listed_uids, rows);
     }

@@ -26,4 +26,12 @@ wire::ImageIdentifiers compute_patient_digests(const std::string& digest_key, co
   return patient;
 }
 
+std::string compute_patient_tag(const wire::ImageIdentifiers& image) {
+  constexpr size_t kPatientTagBytes = 4;
+  const std::string patient =
+      fmt::format("{}\\{}\\{}", image.patient_id(), image.issuer_of_patient_id(), image.patient_digest());
+  const model::Digest digest = model::compute_digest({model::view_as_bytes(patient)});
+  return std::string(model::view_as_text(digest).substr(0, kPatientTagBytes));
+}
+
 }  // namespace twinfer::gateway

@@ -10,5 +10,7 @@ namespace twinfer::gateway {
 std::string compute_field_digest(const std::string& digest_key, std::string_view field_name, const std::string& value);
 // The fields that has_other_patient() reads.
 wire::ImageIdentifiers compute_patient_digests(const std::string& digest_key, const wire::ImageIdentifiers& image);
+// Unkeyed, and 32 bits long. It shows whether the patient has changed.
+std::string compute_patient_tag(const wire::ImageIdentifiers& image);
 
 }  // namespace twinfer::gateway

@@ -20,7 +20,8 @@ std::vector<std::string> list_marked_ids(Transaction& transaction, RecheckMark m
 
 // An acknowledgement covers only the causes that it has met, and each only until it ends.
 void apply_acknowledgement(wire::SpooledRequest& stored, wire::RecheckState& state) {
-  stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() && state.is_orphaned());
+  stored.set_is_copy_alert_acknowledged(stored.is_copy_alert_acknowledged() && state.is_orphaned() &&
+                                        state.merged_patient_tag() == stored.recheck().merged_patient_tag());
   if (stored.acknowledged_review_digest() != state.review_digest()) {
     stored.clear_acknowledged_review_digest();
   }

@@ -84,10 +84,9 @@ void record_refused_correction(const RefusalEvent& refusal, RequestRow& row) {
   wire::SpooledRequest& stored = row.stored.value();
   record_correction_study(refusal.identifiers, refusal.key.order_digest, row);
   const auto input = refusal.inputs.find(stored.version_id());
-  const std::string& tags = row.get_image().content_tags();
   if (input != refusal.inputs.end() && input->second.is_ineligible &&
       (input->second.input_digest != stored.input_digest() ||
-       (!tags.empty() && tags != refusal.identifiers.content_tags()))) {
+       row.get_image().content_tags() != refusal.identifiers.content_tags())) {
     stored.set_ineligible_content_tags(refusal.identifiers.content_tags());
   } else if (!stored.is_image_outdated()) {
     stored.clear_ineligible_content_tags();
@@ -362,7 +361,8 @@ void append_history(RequestRow& row, const wire::EvaluationHistory& addition) {
 
 bool may_lack_transmissions(Transaction& transaction, const RequestRow& row) {
   // A report that has ended since the restore has got its reference then.
-  return row.event_number <= transaction.get_state().uncertain_event_count() &&
+  return (row.event_number <= transaction.get_state().uncertain_event_count() ||
+          (row.stored && row.stored->may_lack_transmissions())) &&
          (!row.reports.empty() || !row.stored || !row.stored->report_reference().empty());
 }
 

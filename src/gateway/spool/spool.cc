@@ -1,6 +1,7 @@
 #include "gateway/spool/spool.h"
 
 #include "gateway/spool/exclusion_table.h"
+#include "gateway/spool/expired_alerts.h"
 #include "gateway/spool/expired_reports.h"
 #include "gateway/spool/format1_conversion.h"
 #include "gateway/spool/gateway_registry.h"
@@ -95,7 +96,7 @@ bool delete_expired_requests(Transaction& transaction, uint64_t retention_us) {
                                     {row.id, is_unfinished ? 0 : row.stored.value().retention_start_us()});
     } else if (!row.stored || !has_mark(row.stored->recheck(), RecheckMark::kMisfiled)) {
       if (row.stored) {
-        store_expired_report(transaction, row.id, *row.stored);
+        store_expired_report(transaction, row.id, *row.stored, may_lack_transmissions(transaction, row));
       }
       delete_row(transaction, row);
     }
@@ -124,6 +125,7 @@ SpoolUsage read_usage(Transaction& transaction) {
                       .held_count = to_size(state.held_count()),
                       .rechecks = count_recheck_marks(transaction),
                       .erasure_count = transaction.get_tombstones().get_erasure_count()};
+  usage.rechecks.misfiled_count += count_expired_alerts(transaction);
   for (const RequestRow& row : load_rows(transaction, list_oldest_ids(transaction))) {
     if (row.stored && row.pending) {
       Duration& age = usage.oldest_pending_ages[size_t(row.pending->queue.get_priority())];

@@ -32,18 +32,6 @@ Result<wire::TombstoneList> parse_tombstone_file(std::string_view contents) {
   return list;
 }
 
-Result<std::vector<wire::Tombstone>> load_tombstone_file(const std::filesystem::path& path) {
-  const Result<std::string> contents = read_file(path, INT32_MAX);
-  if (!contents.is_ok()) {
-    return add_context(contents.get_error(), "tombstone_file");
-  }
-  const Result<wire::TombstoneList> list = parse_tombstone_file(*contents);
-  if (!list.is_ok()) {
-    return add_context(list.get_error(), "tombstone_file " + path.string());
-  }
-  return std::vector(list->tombstones().begin(), list->tombstones().end());
-}
-
 std::string serialize_tombstone_file(const TombstoneMap& tombstones) {
   wire::TombstoneList list;
   for (const auto& [key, tombstone] : tombstones) {
@@ -122,9 +110,19 @@ std::filesystem::path get_tombstone_copy_path(const std::filesystem::path& cache
   return cache_directory.empty() ? cache_directory : cache_directory / "tombstones";
 }
 
-Result<std::vector<wire::Tombstone>> TombstoneFile::load_tombstones() const { return load_tombstone_file(path_); }
+Result<std::vector<wire::Tombstone>> load_tombstone_file(const std::filesystem::path& path) {
+  const Result<std::string> contents = read_file(path, INT32_MAX);
+  if (!contents.is_ok()) {
+    return add_context(contents.get_error(), "tombstone_file");
+  }
+  const Result<wire::TombstoneList> list = parse_tombstone_file(*contents);
+  if (!list.is_ok()) {
+    return add_context(list.get_error(), "tombstone_file " + path.string());
+  }
+  return std::vector(list->tombstones().begin(), list->tombstones().end());
+}
 
-Result<std::vector<wire::Tombstone>> TombstoneFile::load_copy() const { return load_tombstone_file(copy_path_); }
+Result<std::vector<wire::Tombstone>> TombstoneFile::load_tombstones() const { return load_tombstone_file(path_); }
 
 uint64_t TombstoneFile::add_tombstones(std::span<const wire::Tombstone> tombstones) {
   const std::lock_guard lock(mutex_);

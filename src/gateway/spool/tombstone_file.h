@@ -36,6 +36,9 @@ std::filesystem::path get_default_tombstone_file(const std::filesystem::path& co
 // Empty if `cache_directory` is.
 std::filesystem::path get_tombstone_copy_path(const std::filesystem::path& cache_directory);
 
+// kNotFound if the file is missing. Any other error names the remedy.
+Result<std::vector<wire::Tombstone>> load_tombstone_file(const std::filesystem::path& path);
+
 // Thread-safe. Each write replaces the file atomically, so a crash tears nothing, and a wrong checksum proves damage.
 // A thread of its own writes the file and repeats a failed write, so a stalled volume blocks only those who wait for
 // it.
@@ -45,9 +48,7 @@ class TombstoneFile {
   explicit TombstoneFile(std::filesystem::path path, std::filesystem::path copy_path = {})
       : path_(std::move(path)), copy_path_(std::move(copy_path)) {}
 
-  // kNotFound if the file is missing. Any other error names the remedy.
   Result<std::vector<wire::Tombstone>> load_tombstones() const;
-  Result<std::vector<wire::Tombstone>> load_copy() const;
   // Does not block. The file will have only the tombstones of these calls. Returns the revision that includes them.
   uint64_t add_tombstones(std::span<const wire::Tombstone> tombstones);
   // Returns once the file durably has `revision`, or with an error after a failed write or a timeout.

@@ -1,6 +1,11 @@
 #include "gateway/spool/tombstone_path.h"
 
 namespace twinfer::gateway {
+namespace {
+
+constexpr std::string_view kCopyPathKind = "tombstone copy path";  // Has one document.
+
+}  // namespace
 
 Status check_tombstone_path(Spool& spool) {
   constexpr std::string_view kDocumentKind = "tombstone path";  // By the gateway's name.
@@ -25,6 +30,20 @@ Status check_tombstone_path(Spool& spool) {
         path, former_path);
   }
   return spool.get_documents().put_document(kDocumentKind, options.gateway_name, path);
+}
+
+Status store_tombstone_copy_path(Spool& spool, const std::filesystem::path& copy_path) {
+  if (spool.is_shared() || copy_path.empty()) {
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const std::string former_path, read_tombstone_copy_path(spool));
+  const std::string path = std::filesystem::absolute(copy_path).string();
+  return former_path == path ? Status() : spool.get_documents().put_document(kCopyPathKind, "", path);
+}
+
+Result<std::string> read_tombstone_copy_path(Spool& spool) {
+  TWINFER_ASSIGN_OR_RETURN(auto documents, spool.get_documents().list_documents(kCopyPathKind));
+  return documents[""];
 }
 
 }  // namespace twinfer::gateway

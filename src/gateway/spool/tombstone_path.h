@@ -9,4 +9,9 @@ namespace twinfer::gateway {
 // this gateway has used the spool with another path. Otherwise stores the path in the spool.
 Status check_tombstone_path(Spool& spool);
 
+// The path of the file's copy comes from the service's environment, which `spool move` lacks, so a SQLite spool stores
+// it. The result is empty without a copy.
+Status store_tombstone_copy_path(Spool& spool, const std::filesystem::path& copy_path);
+Result<std::string> read_tombstone_copy_path(Spool& spool);
+
 }  // namespace twinfer::gateway

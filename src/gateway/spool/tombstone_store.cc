@@ -119,14 +119,14 @@ TombstoneBatch list_implied_erasures(Transaction& transaction, const TombstoneSt
 
 Status TombstoneStore::open_file(const std::filesystem::path& path,
                                  const std::function<Result<TombstoneBatch>()>& list_initial_tombstones,
-                                 const std::filesystem::path& copy_path) {
-  auto file = std::make_unique<TombstoneFile>(path, copy_path);
+                                 const std::filesystem::path& copy_path, bool updates_copy) {
+  auto file = std::make_unique<TombstoneFile>(path, updates_copy ? copy_path : "");
   Result<TombstoneBatch> tombstones = file->load_tombstones();
   if (!tombstones.is_ok() && tombstones.get_error().code == ErrorCode::kNotFound) {
     spdlog::info("creating tombstone_file {}", path.string());
     tombstones = list_initial_tombstones();
   }
-  const Result<TombstoneBatch> copy = file->load_copy();
+  const Result<TombstoneBatch> copy = load_tombstone_file(copy_path);
   if (!tombstones.is_ok() && tombstones.get_error().code == ErrorCode::kDataLoss && copy.is_ok()) {
     spdlog::error("tombstone_file {} is damaged, and is rebuilt from its copy {}", path.string(), copy_path.string());
     tombstones = TombstoneBatch();

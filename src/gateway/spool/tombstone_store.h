@@ -22,10 +22,10 @@ class TombstoneStore {
 
   // Applies every tombstone of the file and of the spool, and merges the two. If the file is missing, it is created
   // with `list_initial_tombstones()`. Precedes concurrent calls. Without this call, only the spool has tombstones.
-  // See TombstoneFile for `copy_path`.
+  // See TombstoneFile for `copy_path`. Without `updates_copy`, it is only read.
   Status open_file(const std::filesystem::path& path,
                    const std::function<Result<TombstoneBatch>()>& list_initial_tombstones,
-                   const std::filesystem::path& copy_path = {});
+                   const std::filesystem::path& copy_path = {}, bool updates_copy = true);
   // For a command. Changes nothing if the file cannot be written. Applies and stores each batch in one transaction,
   // which first calls `check_batch`, whose error ends the command, and `observe_batch`. Then waits for the file.
   // After an error, any of the batches may have taken effect.

@@ -179,7 +179,8 @@ function showUnapprovedDescriptions(countsByEntry) {
 function createMisfiledItem(report) {
   const uids = report.recheck.misfiled_instance_uids;
   const detail = uids.length > 0 ? `instances ${uids.join(", ")}` : report.recheck.alert_detail;
-  return createElement("li", "", createElement("code", "", `Study ${report.study_instance_uid}, ${detail}`));
+  const subject = report.study_instance_uid ? `Study ${report.study_instance_uid}` : `Request ${report.request_id}`;
+  return createElement("li", "", createElement("code", "", `${subject}, ${detail}`));
 }
 
 function createRequestRow(request) {

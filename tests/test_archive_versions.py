@@ -1,0 +1,226 @@
+"""The PACS has another version of an image than the gateway's last one, or a report that the spool has lost."""
+
+import signal
+
+import pytest
+from conftest import get_release_binary, wait_until
+from harness import pacs_index
+from harness.cluster import Cluster
+from harness.programs import Program
+from hl7_receiver import Hl7Receiver, get_field, is_retraction
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
+from small_models import compile_linear_model
+from spool_operations import end_restore, restart_with_library, run_spool_command, set_database_url, store_scan
+from test_gateway_corrections import create_note
+from test_gateway_resends import change_scan
+from test_report_rechecks import (
+    create_patient_scan,
+    deliver_scan,
+    find_request,
+    list_alerts,
+    list_notes,
+    submit_scan,
+    wait_for_delivery,
+    wait_for_further_rechecks,
+)
+from test_spool_restore import back_up_spool, restore_spool
+
+
+@pytest.fixture(scope="module")
+def model(run_twinfer, tmp_path_factory):
+    return compile_linear_model(run_twinfer, tmp_path_factory.mktemp("model"), "chest")
+
+
+@pytest.fixture
+def receiver():
+    return Hl7Receiver()
+
+
+@pytest.fixture
+def unconnected_gateway(run_twinfer, start_cluster, model, receiver):
+    """`receiver` does not listen yet."""
+    settings = [f"hl7.address=127.0.0.1:{receiver.port}", "dicom.reports.recheck_interval_s=0.5"]
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as gateway:
+        yield gateway
+
+
+@pytest.fixture
+def gateway(unconnected_gateway, receiver):
+    with receiver.run_server():
+        yield unconnected_gateway
+
+
+def list_results(receiver, scan, *field):
+    return [get_field(message, *field) for message in receiver.find_messages(scan) if not is_retraction(message)]
+
+
+def acknowledge_alert(gateway):
+    (alert,) = wait_until(lambda: list_alerts(gateway), 120)
+    assert gateway.send_request(f"/v1/reports/{alert['request_id']}/acknowledge", b"").status == 200
+
+
+def restart_with_clock_offset(gateway, monkeypatch, offset_s):
+    monkeypatch.setenv("WALL_CLOCK_OFFSET_S", str(offset_s))
+    restart_with_library(gateway, "process_fault_shim")
+
+
+@pytest.mark.parametrize(
+    ("keyword", "field", "values"),
+    [("AccessionNumber", ("OBR", 18), ["ACC1", "ACC2"]), ("PatientName", ("PID", 5), ["Alder^Ann", "Elm^Ann"])],
+    ids=["accession_number", "name"],
+)
+def test_correction_that_precedes_the_pacs_takes_no_former_value(gateway, receiver, keyword, field, values):
+    scan = deliver_scan(gateway, **{keyword: values[0]})
+    gateway.pacs.index.receives_sent_images = False
+    submit_scan(gateway, correction := change_scan(scan, **{keyword: values[1]}))
+
+    def list_causes():
+        return [report["last_error"] or "" for report in gateway.send_request("/v1/reports").json["reports"]]
+
+    wait_until(lambda: any("former name" in cause for cause in list_causes()) or not list_causes(), 120)
+    gateway.pacs.index.replace_instance(scan, correction)
+    wait_for_delivery(gateway, correction)
+    assert list_results(receiver, scan, *field) == values
+
+
+def test_value_that_the_pacs_keeps_after_a_correction_is_taken_later(gateway, receiver):
+    scan = deliver_scan(gateway, PatientName="Alder^Ann")
+    gateway.pacs.index.receives_sent_images = False
+    submit_scan(gateway, correction := change_scan(scan, PatientName="Elm^Ann"))
+    wait_for_delivery(gateway, correction)
+    assert list_results(receiver, scan, "PID", 5) == ["Alder^Ann"] * 2
+
+
+def test_repeated_original_does_not_return_the_result_to_its_former_placer_order(gateway, receiver):
+    gateway.pacs.allow_retrieval()
+    scan = deliver_scan(gateway, PlacerOrderNumberImagingServiceRequest="ORDER1")
+    submit_scan(gateway, correction := change_scan(scan, PlacerOrderNumberImagingServiceRequest="ORDER2"))
+    wait_for_delivery(gateway, correction)
+    gateway.pacs.index.receives_sent_images = False
+    submit_scan(gateway, scan)
+
+    def is_decided():
+        reports = gateway.send_request("/v1/reports").json["reports"]
+        return all("another order number" in (report["last_error"] or "") for report in reports)
+
+    wait_until(is_decided, 120)
+    assert list_results(receiver, scan, "OBR", 2) == ["ORDER1", "ORDER2"]
+    assert "ORDER2" not in [get_field(message, "OBR", 2) for message in receiver.find_retractions(scan)]
+
+
+def test_pixels_that_only_the_pacs_replaces_retract_the_result(gateway, receiver, monkeypatch):
+    pacs = gateway.pacs
+    pacs.allow_retrieval()
+    replaced_scan, kept_scan = deliver_scan(gateway), deliver_scan(gateway)
+    pacs.index.replace_instance(replaced_scan, change_scan(replaced_scan, PixelData=create_scan().PixelData))
+    pacs.retrieval_status = OUT_OF_RESOURCES
+    assert pacs.retrievals == []
+    restart_with_clock_offset(gateway, monkeypatch, 1860)
+    wait_until(lambda: len(pacs.retrievals) >= 4, 120)
+    assert list_alerts(gateway) == []
+    pacs.retrieval_status = SUCCESS
+    wait_until(lambda: receiver.find_retractions(replaced_scan) and list_notes(gateway, replaced_scan), 120)
+    retrieval_count = len(pacs.retrievals)
+    wait_until(
+        lambda: [item.SOPInstanceUID for item in pacs.retrievals[retrieval_count:]].count(kept_scan.SOPInstanceUID) > 1,
+        120,
+    )
+    assert (receiver.find_retractions(kept_scan), list_notes(gateway, kept_scan)) == ([], [])
+
+
+@pytest.mark.parametrize("patient_id", ["", "OTHER"])
+def test_late_note_under_another_patient_is_alerted_and_retracts_nothing(gateway, receiver, patient_id):
+    scan = deliver_scan(gateway)
+    store_scan(gateway, change_scan(create_note(scan, "113037", [scan.SOPInstanceUID]), PatientID=patient_id))
+    acknowledge_alert(gateway)
+    wait_for_further_rechecks(gateway, scan)
+    assert (list_alerts(gateway), receiver.find_retractions(scan), list_notes(gateway, scan)) == ([], [], [])
+
+
+def test_acknowledged_merge_hides_no_further_change_of_the_patient(gateway):
+    scan = deliver_scan(gateway)
+    gateway.pacs.index.move_study(scan.StudyInstanceUID, PatientID="MERGED")
+    acknowledge_alert(gateway)
+    wait_for_further_rechecks(gateway, scan)
+    assert list_alerts(gateway) == []
+    gateway.pacs.index.move_study(scan.StudyInstanceUID, PatientID="OTHER")
+    assert [alert["recheck"]["alert"] for alert in wait_until(lambda: list_alerts(gateway), 120)] == ["copy_orphaned"]
+
+
+@pytest.mark.parametrize(
+    "changes", [{}, {"PatientID": "OTHER"}, {"AccessionNumber": "ACC2"}], ids=["resend", "patient", "order"]
+)
+def test_acknowledged_merge_hides_no_correction_after_the_expiry(gateway, receiver, changes):
+    def has_requests():
+        return gateway.send_request("/v1/status").json["recent_requests"]
+
+    scan = deliver_scan(gateway, AccessionNumber="ACC1")
+    gateway.pacs.index.move_study(scan.StudyInstanceUID, PatientID="MERGED")
+    acknowledge_alert(gateway)
+    gateway.cluster.kill_node("gateway0")
+    gateway.config_file.write_text(f"result_retention_hours = 0.0001\n{gateway.config_file.read_text()}")
+    gateway.cluster.restart_node("gateway0")
+    wait_until(lambda: not has_requests(), 120)
+    gateway.pacs.index.move_study(scan.StudyInstanceUID, **changes)
+    submit_scan(gateway, change_scan(scan, **{"PatientID": "MERGED"} | changes))
+    wait_until(lambda: list_alerts(gateway) or not has_requests(), 120)
+    assert [alert["recheck"]["alert"] for alert in list_alerts(gateway)] == ["duplicate_exposure"] * len(changes)
+
+
+def test_report_of_a_lost_request_is_alerted_with_its_wrong_repetition(gateway):
+    gateway.pacs.index.obeys_rejection_notes = True
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    scan = deliver_scan(gateway)
+    lost_report = gateway.pacs.wait_for_report(scan)
+    restore_spool(gateway, backup_directory)
+    submit_scan(gateway, scan)
+    end_restore(gateway)
+    wait_for_delivery(gateway, scan)
+    wait_for_further_rechecks(gateway, scan)
+    assert list_alerts(gateway) == []
+    gateway.pacs.index.remove_instances(scan)
+    wait_until(lambda: lost_report.SOPInstanceUID in str(list_alerts(gateway)), 120)
+
+
+def test_moved_backup_retracts_a_message_whose_transmission_it_has_lost(
+    unconnected_gateway, receiver, replicated_postgres
+):
+    gateway = unconnected_gateway
+    submit_scan(gateway, scan := create_patient_scan(AccessionNumber="ACC1"))
+    wait_until(lambda: find_request(gateway, scan)["destinations"]["pacs"]["status"] == "delivered", 120)
+    backup_directory = back_up_spool(gateway)
+    with receiver.run_server():
+        gateway.cluster.restart_node("gateway0")
+        wait_for_delivery(gateway, scan)
+        restore_spool(gateway, backup_directory)
+        gateway.cluster.kill_node("gateway0")
+        set_database_url(gateway, replicated_postgres.create_database())
+        run_spool_command(gateway, "move")
+        gateway.cluster.restart_node("gateway0")
+        store_scan(gateway, create_note(scan, "113037", [scan.SOPInstanceUID]))
+        end_restore(gateway)
+        wait_until(lambda: receiver.find_retractions(scan), 120)
+
+
+def test_result_of_an_earlier_release_is_retracted_after_an_ineligible_correction(
+    twinfer_binary, tmp_path, monkeypatch
+):
+    def start_release(gateway_set, **_):
+        flags = [f"--gateway-set={setting}" for setting in gateway_set]
+        return Cluster(release, tmp_path / "cluster").run_nodes("--dealers", 2, "--gateways", 1, *flags)
+
+    monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", [*pacs_index.IMAGE_KEYWORDS, "BodyPartExamined"])
+    release = Program(get_release_binary("0.3.0"))
+    settings = ["dicom.reports.recheck_interval_s=0.5"]
+    with start_reporting_gateway(release.run_process, start_release, tmp_path, settings) as gateway:
+        gateway.pacs.allow_retrieval()
+        phantom, knee, unchanged = (deliver_scan(gateway) for _ in range(3))
+        gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+        gateway.cluster = Cluster(Program(twinfer_binary), gateway.cluster.directory)
+        gateway.cluster.restart_node("gateway0")
+        store_scan(gateway, change_scan(phantom, QualityControlImage="YES"))
+        gateway.pacs.index.replace_instance(knee, change_scan(knee, BodyPartExamined="KNEE"))
+        wait_until(lambda: list_notes(gateway, phantom) and list_notes(gateway, knee), 120)
+        wait_for_further_rechecks(gateway, unchanged)
+        assert list_notes(gateway, unchanged) == []
