@@ -15,12 +15,10 @@ from test_gateway_corrections import create_note
 from test_gateway_resends import change_scan
 from test_report_rechecks import (
     create_patient_scan,
-    deliver_scan,
     find_request,
     list_alerts,
     list_notes,
     submit_scan,
-    wait_for_delivery,
     wait_for_further_rechecks,
 )
 from test_spool_restore import back_up_spool, restore_spool
@@ -50,12 +48,43 @@ def gateway(unconnected_gateway, receiver):
         yield unconnected_gateway
 
 
+def is_delivered(gateway, scan):
+    request = find_request(gateway, scan)
+    return all(
+        state["status"] == "delivered" for state in [request["report"], *request.get("destinations", {}).values()]
+    )
+
+
+def wait_for_delivery(gateway, scan):
+    """At every destination."""
+    wait_until(lambda: is_delivered(gateway, scan), 120)
+
+
+def deliver_scan(gateway, **attributes):
+    submit_scan(gateway, scan := create_patient_scan(**attributes))
+    wait_for_delivery(gateway, scan)
+    return scan
+
+
+def wait_for_cause_or_delivery(gateway, scan, cause):
+    """The cause must defer both the report and the message."""
+
+    def count_deferrals():
+        reports = gateway.send_request("/v1/reports").json["reports"]
+        return sum(cause in (report["last_error"] or "") for report in reports)
+
+    wait_until(lambda: count_deferrals() == 2 or is_delivered(gateway, scan), 120)
+
+
 def list_results(receiver, scan, *field):
     return [get_field(message, *field) for message in receiver.find_messages(scan) if not is_retraction(message)]
 
 
 def acknowledge_alert(gateway):
-    (alert,) = wait_until(lambda: list_alerts(gateway), 120)
+    """A recheck during a change of the patient may first raise another one than `copy_orphaned`."""
+    (alert,) = wait_until(
+        lambda: [item for item in list_alerts(gateway) if item["recheck"]["alert"] == "copy_orphaned"], 120
+    )
     assert gateway.send_request(f"/v1/reports/{alert['request_id']}/acknowledge", b"").status == 200
 
 
@@ -73,11 +102,7 @@ def test_correction_that_precedes_the_pacs_takes_no_former_value(gateway, receiv
     scan = deliver_scan(gateway, **{keyword: values[0]})
     gateway.pacs.index.receives_sent_images = False
     submit_scan(gateway, correction := change_scan(scan, **{keyword: values[1]}))
-
-    def list_causes():
-        return [report["last_error"] or "" for report in gateway.send_request("/v1/reports").json["reports"]]
-
-    wait_until(lambda: any("former name" in cause for cause in list_causes()) or not list_causes(), 120)
+    wait_for_cause_or_delivery(gateway, correction, "former name")
     gateway.pacs.index.replace_instance(scan, correction)
     wait_for_delivery(gateway, correction)
     assert list_results(receiver, scan, *field) == values
@@ -98,12 +123,7 @@ def test_repeated_original_does_not_return_the_result_to_its_former_placer_order
     wait_for_delivery(gateway, correction)
     gateway.pacs.index.receives_sent_images = False
     submit_scan(gateway, scan)
-
-    def is_decided():
-        reports = gateway.send_request("/v1/reports").json["reports"]
-        return all("another order number" in (report["last_error"] or "") for report in reports)
-
-    wait_until(is_decided, 120)
+    wait_for_cause_or_delivery(gateway, scan, "another order number")
     assert list_results(receiver, scan, "OBR", 2) == ["ORDER1", "ORDER2"]
     assert "ORDER2" not in [get_field(message, "OBR", 2) for message in receiver.find_retractions(scan)]
 
@@ -144,7 +164,7 @@ def test_acknowledged_merge_hides_no_further_change_of_the_patient(gateway):
     wait_for_further_rechecks(gateway, scan)
     assert list_alerts(gateway) == []
     gateway.pacs.index.move_study(scan.StudyInstanceUID, PatientID="OTHER")
-    assert [alert["recheck"]["alert"] for alert in wait_until(lambda: list_alerts(gateway), 120)] == ["copy_orphaned"]
+    acknowledge_alert(gateway)
 
 
 @pytest.mark.parametrize(
@@ -175,7 +195,7 @@ def test_report_of_a_lost_request_is_alerted_with_its_wrong_repetition(gateway):
     lost_report = gateway.pacs.wait_for_report(scan)
     restore_spool(gateway, backup_directory)
     submit_scan(gateway, scan)
-    end_restore(gateway)
+    end_restore(gateway, replay_count=1)
     wait_for_delivery(gateway, scan)
     wait_for_further_rechecks(gateway, scan)
     assert list_alerts(gateway) == []

@@ -10,7 +10,7 @@ from small_models import compile_linear_model
 from spool_operations import store_scan
 from test_gateway_corrections import create_note
 from test_gateway_resends import change_scan
-from test_report_rechecks import create_patient_scan, list_alerts, send_command, submit_scan
+from test_report_rechecks import create_patient_scan, list_alerts, send_command, submit_scan, wait_for_delivery
 
 EXPOSURE_TIME = "20240301101533"
 EXCLUDED = {"BodyPartExamined": "KNEE"}
@@ -96,6 +96,7 @@ def test_rejection_note_after_the_expiry_is_alerted_for_the_listed_image(gateway
 def test_correction_that_no_recheck_follows_before_the_expiry_is_alerted(run_twinfer, start_cluster, tmp_path):
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
         submit_scan(gateway, scan := create_patient_scan())
+        wait_for_delivery(gateway, scan)
         wait_until(lambda: gateway.get_metric('dicom_rechecks_total{outcome="confirmed"}') >= 1, 120)
         gateway.pacs.index.select_query_status = lambda _: OUT_OF_RESOURCES
         store_scan(gateway, change_scan(scan, **EXCLUDED))

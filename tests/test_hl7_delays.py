@@ -123,11 +123,15 @@ def test_destination_that_is_down_makes_the_gateway_refuse_no_scan(
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings) as gateway:
         if allows_retrieval:
             gateway.pacs.allow_retrieval()
+            gateway.pacs.retrieval_status = 0xA701
         with reject_associations(viewer):
             for scan in scans:
                 gateway.store_scans([scan])
                 wait_for_status(gateway, scan, "pacs", "delivered")
                 wait_until(lambda: gateway.get_metric(VIEWER_OUTAGE_METRIC) > 0, 120)
+        if allows_retrieval:  # A temporary failure of the first ones leaves no overlay reduced.
+            wait_until(lambda: len(gateway.pacs.retrievals) > 4, 120)
+            gateway.pacs.retrieval_status = SUCCESS
         overlays = [wait_until(lambda scan=scan: viewer.find_reports(scan)[1:], 120)[0] for scan in scans]
     contrasts = [overlay.pixel_array[:200, :200].std() for overlay in overlays]
     # A reduction averages the noise.

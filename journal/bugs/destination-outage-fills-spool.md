@@ -31,3 +31,6 @@ each limit, which `twinfer plan` includes. A long enough outage still fills the 
 
 A tester of the fix (a model) showed that an overlay stayed blurred behind a slow store of its report, which had released the association for queries (`reduced_overlay_is_not_restored`).
 The retrieval now opens it again.
+
+An independent tester of the connectors (a model) showed that one failed C-GET left an overlay reduced (`pacs_restart_keeps_overlay_reduced`). A temporary failure now fails the overlay's
+attempt, up to the report's eighth refusal, which takes about two minutes. The test's first retrievals fail.
