@@ -276,6 +276,7 @@ Result<std::vector<std::string>> select_expired_reports(SpoolDatabase& database,
   std::vector<std::string> keys;
   for (const auto& [digest_key, images] : selection) {
     std::vector<wire::ImageIdentifiers> patients;
+    patients.reserve(matches.requests.size() + matches.exclusions.size() + 1);
     for (const FoundRequest& request : matches.requests) {
       patients.push_back(compute_patient_digests(digest_key, request.stored.origin().identifiers()));
     }
