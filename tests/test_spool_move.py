@@ -471,4 +471,4 @@ def test_moved_original_stays_earlier_than_its_corrected_copy(gateways):
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving, deferred_count=1) == ["RIGHT"]
+    assert deliver_reports(moving, deferred_count=1, cause_pattern="exposure under another patient") == ["RIGHT"]
