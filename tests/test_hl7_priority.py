@@ -322,6 +322,85 @@ def test_result_is_retracted_after_an_ineligible_correction_into_another_placer_
     check_retraction(site, original)
 
 
+@pytest.mark.parametrize("accession_number", ["", "A1"])
+def test_result_is_retracted_after_an_ineligible_correction_into_another_study_of_its_order(site, accession_number):
+    order = {"AccessionNumber": accession_number, "PlacerOrderNumberImagingServiceRequest": "PL1"}
+    original = site.read_message(positive := site.send_first_image(**order))
+    site.index.move_study(site.study_uid, StudyInstanceUID=(study_uid := uid.generate_uid()))
+    assert (
+        send_scan(site.gateway, change_scan(positive, BodyPartExamined="KNEE", StudyInstanceUID=study_uid)) == SKIPPED
+    )
+    check_retraction(site, original)
+
+
+def get_alert_detail(site, request_id):
+    return run_command(site.gateway, "find", request_id=request_id)[0].get("recheck", {}).get("alert_detail", "")
+
+
+@pytest.mark.parametrize("allows_retrieval", [False, True])
+def test_result_is_retracted_or_alerted_if_its_correction_of_the_placer_order_has_no_message(
+    private_site, allows_retrieval
+):
+    site = private_site
+    if allows_retrieval:
+        site.gateway.pacs.allow_retrieval()
+    original = site.read_message(positive := site.send_first_image(PlacerOrderNumberImagingServiceRequest="PL1"))
+    request_id = site.find_request(positive)["request_id"]
+    site.index.select_query_status = lambda _: 0xC000  # No message can start before the cancellation.
+    site.queue_image(correction := change_scan(positive, PlacerOrderNumberImagingServiceRequest="PL2"))
+    run_command(site.gateway, "cancel", request_id=site.find_request(positive)["request_id"])
+    site.index.replace_instance(positive, correction)
+    site.index.select_query_status = lambda _: SUCCESS
+    if allows_retrieval:
+        check_retraction(site, original)
+    else:
+        wait_until(lambda: "another order" in get_alert_detail(site, request_id), 120)
+
+
+def test_order_of_an_earlier_attempt_raises_an_alert(site):
+    lose_first_acknowledgement(site)
+    acknowledge_alert(site, site.send_first_image(AccessionNumber="EARLIER"), "another order")
+
+
+def test_retraction_follows_no_message_of_a_copy_with_another_uid(site):
+    positive = site.send_first_image(AcquisitionDate="20260102", AcquisitionTime="030500")
+    site.send_image(copy := change_scan(positive, SOPInstanceUID=uid.generate_uid()))
+    original = site.read_message(copy)
+    site.index.remove_instances(positive)
+    wait_until(lambda: site.find_request(positive).get("recheck", {}).get("rejected_instance_uids"), 120)
+    wait_for_queued_retractions(site)
+    assert not site.receiver.find_retractions(positive)
+    site.index.remove_instances(copy)
+    check_retraction(site, original)
+
+
+def test_message_that_has_left_after_the_backup_is_retracted_with_its_order_numbers(private_site):
+    site = private_site
+    site.queue_image(positive := site.create_image("positive", PlacerOrderNumberImagingServiceRequest="PL1"))
+    site.gateway.wait_for_outcomes()
+    backup_directory = back_up_spool(site.gateway)
+    site.gateway.cluster.restart_node("gateway0")
+    original = site.release_image(positive)
+    restore_spool(site.gateway, backup_directory)
+    site.gateway.store_scans([change_scan(positive, PlacerOrderNumberImagingServiceRequest="PL2")])
+    end_restore(site.gateway, replay_count=1)
+    check_retraction(site, original)
+
+
+def test_replayed_correction_of_a_lost_request_raises_an_alert(private_site):
+    site = private_site
+    backup_directory = back_up_spool(site.gateway)
+    site.gateway.cluster.restart_node("gateway0")
+    positive = site.send_first_image(AccessionNumber="A1")
+    restore_spool(site.gateway, backup_directory)
+    site.gateway.store_scans([positive])
+    request_id = site.find_request(positive)["request_id"]
+    site.index.move_study(site.study_uid, AccessionNumber="A2")
+    site.gateway.store_scans([change_scan(positive, AccessionNumber="A2")])
+    end_restore(site.gateway, replay_count=1)
+    wait_until(lambda: "the restore has lost" in get_alert_detail(site, request_id), 120)
+
+
 def test_order_that_only_the_pacs_changes_raises_an_alert(site):
     positive = site.send_first_image(AccessionNumber="A1")
     site.index.move_study(site.study_uid, AccessionNumber="A2")
@@ -570,7 +649,9 @@ def test_result_is_retracted_after_two_corrections_with_one_message(site):
     check_retraction(site, original)
 
 
-def test_result_is_retracted_in_the_order_of_an_earlier_attempt(site):
+def lose_first_acknowledgement(site):
+    """The PACS then moves the study from the order EARLIER to A2."""
+
     def lose_acknowledgement(message):
         if get_field(message, "OBR", 18) != "EARLIER":
             return site.receiver.accept_message(message)
@@ -579,6 +660,10 @@ def test_result_is_retracted_in_the_order_of_an_earlier_attempt(site):
         return b"\x0b\x1c\r"
 
     site.receiver.create_response = lose_acknowledgement
+
+
+def test_result_is_retracted_in_the_order_of_an_earlier_attempt(site):
+    lose_first_acknowledgement(site)
     positive = site.send_first_image(AccessionNumber="EARLIER")
     site.send_image(change_scan(positive, AccessionNumber="A2"))
     check_retraction(site, site.receiver.find_messages(positive)[0], prefix="X")

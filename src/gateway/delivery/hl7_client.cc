@@ -4,6 +4,7 @@
 
 #include "gateway/delivery/patient_query.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/study_state.h"
 #include "imaging/dicom/attribute_fields.h"
 
 namespace twinfer::gateway {
@@ -75,7 +76,9 @@ class Hl7Client final : public DestinationClient {
     for (const DueRetraction& retraction : *retractions) {
       TWINFER_RETURN_IF_ERROR(receiver_.ensure_connection());
       if (!receiver_.attempt_retraction(retraction, confirmed.response_timeout)) {
-        check_queue_status(context_.queue.release_report(report));  // It is due once its study's lease has ended.
+        // A claim awaits only the lease of the message's own study.
+        const bool is_own_study = retraction.image.study_instance_uid() == report.study_uid;
+        check_queue_status(context_.queue.release_report(report, is_own_study ? Duration() : kStudyTurnInterval));
         return false;
       }
     }

@@ -261,6 +261,7 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
   const bool is_contradicted = request.stored.is_contradicted();
   std::optional<ImageVerdict> conflict;
   bool may_be_excluded = false;
+  std::optional<wire::Hl7Subject> file_subject;
   if (may_be_outdated || is_contradicted || has_other_content(query.image, verdict.attributes) ||
       retriever.has_retrieved(uids) ||
       (query.image.content_tags().empty() && has_excluded_body_part(request, verdict.attributes))) {
@@ -273,6 +274,7 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
       return RecheckVerdict{create_conflict(kExclusionCause)};
     }
     may_be_excluded = exclusion == Exclusion::kPossible;
+    file_subject = files.size() == 1 ? std::optional(create_hl7_subject(files[0].attributes)) : std::nullopt;
     conflict = compare_files(files, request, query.image, config_.filter.approved_views);
     if (!conflict && query.changes_order && !files.empty() &&
         std::ranges::all_of(files, [&](const RetrievedImage& file) { return has_other_order(file, *query.source); })) {
@@ -305,8 +307,8 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
       !request.stored.report_reference().empty()) {
     TWINFER_ASSIGN_OR_RETURN(may_be_rejected, read_rejection(database_, query.image));
   }
-  return RecheckVerdict{std::move(verdict), std::move(copies), std::move(former_result_ids), may_be_excluded,
-                        may_be_rejected};
+  return RecheckVerdict{std::move(verdict), std::move(copies), std::move(former_result_ids),
+                        may_be_excluded,    may_be_rejected,   std::move(file_subject)};
 }
 
 ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, const imaging::DicomAttributes& source,

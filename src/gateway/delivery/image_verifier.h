@@ -15,6 +15,7 @@ struct RecheckVerdict : ImageVerdict {
       former_result_ids;         // The expired requests whose results may be under a former patient or order.
   bool may_be_excluded = false;  // Nothing shows whether the PACS has an ineligible correction that has arrived.
   bool may_be_rejected = false;  // A note under another patient lists the image, or else a former version of it.
+  std::optional<wire::Hl7Subject> file_subject;  // Of the PACS's only file of the image, if that was retrieved.
 };
 
 // Does nothing if `ids` is empty, or if `state` has another alert.

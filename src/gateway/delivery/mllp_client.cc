@@ -101,7 +101,15 @@ void MllpClient::close_connection() {
   while (read_result_ && !*read_result_ && context_.run_one() > 0) {  // The cancelled read still refers to the stream.
   }
   read_result_.reset();
+  const std::scoped_lock lock(commit_mutex_);
   committed_ids_.clear();
+}
+
+void MllpClient::cancel_transfers() {
+  const std::scoped_lock lock(commit_mutex_);
+  if (committed_ids_.empty()) {
+    context_.stop();
+  }
 }
 
 std::optional<Result<Acknowledgement>> MllpClient::receive_acknowledgement(TimePoint deadline) {
@@ -138,6 +146,7 @@ Status MllpClient::wait_for_refusal(Duration timeout) {
 }
 
 void MllpClient::record_late_acknowledgement(const Acknowledgement& acknowledgement) {
+  const std::scoped_lock lock(commit_mutex_);
   if (committed_ids_.erase(acknowledgement.control_id) > 0 && acknowledgement.code == "AA" && !is_half_closed_) {
     *answers_each_commit_ = true;
   }
@@ -203,6 +212,10 @@ Status MllpClient::send_message(std::string_view message, const std::string& con
   std::ignore = socket_.set_option(asio::socket_base::linger(false, 0), error);
   has_acknowledgement_ = true;
   if (response->code == "CA") {
+    const std::scoped_lock lock(commit_mutex_);
+    if (context_.stopped()) {  // No later refusal could be read, so the message must be repeated.
+      return convert_transfer_error(asio::error::operation_aborted);
+    }
     committed_ids_.insert(control_id);
   }
   return response->is_positive() ? Status() : Error{ErrorCode::kUnavailable, response->describe_refusal()};

@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl/stream.hpp>
+#include <mutex>
 
 #include "gateway/dicom/socket_layer.h"
 
@@ -43,8 +44,9 @@ class MllpClient {
   bool has_expired() const { return std::chrono::steady_clock::now() >= open_time_ + kMaxConnectionAge; }
   // The negative acknowledgements of earlier messages that have arrived since the last call.
   std::vector<Acknowledgement> take_late_refusals() { return std::exchange(late_refusals_, {}); }
-  // Makes the current transfer and all later ones fail.
-  void cancel_transfers() { context_.stop(); }
+  // Makes the current transfer and all later ones fail. Does nothing while a message with CA may still be refused,
+  // since it already counts as delivered.
+  void cancel_transfers();
 
  private:
   // Calls `start_operation` with a completion handler, and waits for that. Closes the connection after an error.
@@ -69,6 +71,7 @@ class MllpClient {
   std::string received_bytes_;
   std::shared_ptr<std::optional<std::error_code>> read_result_;  // Null unless a read has started.
   bool has_acknowledgement_ = false;                             // On this connection.
+  std::mutex commit_mutex_;              // Orders the changes of `committed_ids_` and cancel_transfers().
   std::set<std::string> committed_ids_;  // The control IDs with CA, but no acknowledgement of the application.
   std::vector<Acknowledgement> late_refusals_;
   TimePoint open_time_;

@@ -73,6 +73,20 @@ TEST_F(MllpClientTest, HalfClosesForASerialReceiverAndReadsItsRefusal) {
   EXPECT_EQ(client_.take_late_refusals().size(), 1U);
 }
 
+TEST_F(MllpClientTest, ReadsTheRefusalOfACommittedMessageAfterACancellation) {
+  const std::string control_id(kControlIdLength, '1');
+  std::jthread receiver_thread([&] {
+    receiver_.wait(asio::socket_base::wait_read);
+    write_acknowledgement("CA", control_id);
+  });
+  ASSERT_TRUE(client_.send_message("message", control_id, TimePoint::max(), std::chrono::seconds(60)).is_ok());
+  receiver_thread.join();
+  client_.cancel_transfers();
+  write_acknowledgement("AE", control_id);
+  client_.finish_connection();
+  EXPECT_EQ(client_.take_late_refusals().size(), 1U);
+}
+
 // The receiver accepts no second connection, and would discard its answer at the end of its input.
 TEST_F(MllpClientTest, AwaitsTheRefusalOfASerialReceiverThatAnswersEachCommit) {
   const std::array control_ids = {std::string(kControlIdLength, '1'), std::string(kControlIdLength, '2')};

@@ -7,9 +7,11 @@
 #include "gateway/delivery/report_retraction.h"
 #include "gateway/delivery/unknown_reports.h"
 #include "gateway/rendering/report.h"
+#include "gateway/spool/lost_requests.h"
 #include "gateway/spool/patient_digests.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
+#include "gateway/spool/study_state.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/dataset.h"
 
@@ -150,41 +152,101 @@ RecheckState add_copy_alert(const RecheckContext& context, const RecheckedReques
   return state;
 }
 
-// The HL7 subjects that are not the image's order in the PACS.
-Result<uint32_t> find_former_orders(RecheckContext& context, const RecheckedRequest& request,
-                                    const ImageVerdict& verdict) {
+// What the PACS has of the image in the study into which its last correction has moved it.
+Result<ImageVerdict> query_correction(RecheckContext& context, const RecheckedRequest& request) {
   ImageQuery query = {
       .image = request.stored.origin().identifiers(),
       .timeout = kRecheckResponseTimeout,
       .retrieve_attributes = [](const InstanceUids&) { return std::vector<imaging::DicomAttributes>(); }};
-  if (verdict.state != ImageState::kAbsent || request.stored.correction_study_uid().empty()) {
-    return compute_former_order_mask(request.stored, query.image.study_instance_uid(), verdict.accession_number);
-  }
   query.image.set_study_instance_uid(request.stored.correction_study_uid());
   query.image.clear_series_instance_uid();
-  TWINFER_ASSIGN_OR_RETURN(const ImageVerdict correction, query_image(context.client, query));
+  return query_image(context.client, query);
+}
+
+// An absent study may be a merge, but not if the PACS has the image elsewhere, as a correction that the model excludes.
+Result<RecheckState> check_excluded_correction(RecheckContext& context, const RecheckedRequest& request,
+                                               RecheckState state) {
+  const wire::SpooledRequest& stored = request.stored;
+  if (!state.is_image_absent() || state.is_retracted() || stored.correction_study_uid().empty() ||
+      !stored.superseding_id().empty() || !stored.is_image_outdated() || !stored.has_ineligible_content_tags() ||
+      stored.skips_query() || list_copy_destinations(request).empty()) {
+    return state;
+  }
+  TWINFER_ASSIGN_OR_RETURN(const ImageVerdict correction, query_correction(context, request));
+  wire::ImageIdentifiers excluded_image = stored.origin().identifiers();
+  excluded_image.set_content_tags(stored.ineligible_content_tags());
+  state.set_is_retracted(correction.has_image && !has_other_content(excluded_image, correction.attributes));
+  return state;
+}
+
+// The HL7 subjects that are not the image's order in the PACS.
+Result<uint32_t> find_former_orders(RecheckContext& context, const RecheckedRequest& request,
+                                    const ImageVerdict& verdict) {
+  const wire::SpooledRequest& stored = request.stored;
+  if (verdict.state != ImageState::kAbsent || stored.correction_study_uid().empty()) {
+    return compute_former_order_mask(stored, stored.origin().identifiers().study_instance_uid(),
+                                     verdict.accession_number);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const ImageVerdict correction, query_correction(context, request));
   return correction.state == ImageState::kAbsent
              ? 0
-             : compute_former_order_mask(request.stored, query.image.study_instance_uid(), correction.accession_number);
+             : compute_former_order_mask(stored, stored.correction_study_uid(), correction.accession_number);
+}
+
+bool has_other_order_digest(const wire::SpooledRequest& stored, const SuccessorSummary& successors) {
+  return stored.has_order_digest() && !successors.last_order_digest.empty() &&
+         successors.last_order_digest != stored.order_digest();
+}
+
+// The corrected request has sent no HL7 message, but may replay a lost one that has. No retraction can name that one.
+Result<RecheckState> check_lost_message(RecheckContext& context, const RecheckedRequest& request, RecheckState state,
+                                        const ImageVerdict& verdict, const SuccessorSummary& successors) {
+  TWINFER_ASSIGN_OR_RETURN(const bool may_be_replay, may_repeat_lost_request(context.database, request.event_number));
+  if (!may_be_replay) {
+    return state;
+  }
+  TWINFER_ASSIGN_OR_RETURN(const uint32_t mask, find_former_orders(context, request, verdict));
+  const bool is_replaced =
+      verdict.has_other_pixels && successors.replaced_destinations.contains(std::string(kHl7Destination));
+  if (mask != 0 || has_other_order_digest(request.stored, successors) || (state.is_orphaned() && !is_replaced)) {
+    request_review(state,
+                   "a request that the restore has lost may have sent an HL7 message for this version of the image, "
+                   "which was corrected since; correct the result in the RIS");
+  }
+  return state;
 }
 
 // Another order in the PACS alone may be a merge of two orders, whose results the RIS has moved itself, so a person
 // decides. With a correction of the image, the result is retracted.
 Result<RecheckState> check_order(RecheckContext& context, const RecheckedRequest& request, RecheckState state,
-                                 const ImageVerdict& verdict) {
+                                 const RecheckVerdict& verdict, const SuccessorSummary& successors) {
   const wire::Delivery* delivery = find_delivery(request.stored, kHl7Destination);
   const bool has_successor = !request.stored.superseding_id().empty();
-  if (delivery == nullptr || !may_have_reached_destination(*delivery, request.is_restored)) {
-    return state;
-  }
-  TWINFER_ASSIGN_OR_RETURN(const uint32_t mask, find_former_orders(context, request, verdict));
   const bool is_corrected = has_successor || request.stored.is_image_outdated();
+  if (delivery == nullptr || !may_have_reached_destination(*delivery, request.is_restored)) {
+    return delivery != nullptr && is_corrected ? check_lost_message(context, request, state, verdict, successors)
+                                               : state;
+  }
+  TWINFER_ASSIGN_OR_RETURN(uint32_t mask, find_former_orders(context, request, verdict));
+  // Otherwise the successor's message compares the order numbers, which C-FIND does not return.
+  const bool lacks_message = has_successor && !successors.replaced_destinations.contains(std::string(kHl7Destination));
+  const wire::Hl7Subject& sent_subject = delivery->sent_subject();
+  if (lacks_message && verdict.file_subject &&
+      verdict.file_subject->accession_number() == sent_subject.accession_number()) {
+    mask |= uint32_t(has_other_order_number(sent_subject, *verdict.file_subject));
+  }
+  const bool may_have_other_number = lacks_message && !verdict.file_subject && !state.is_retracted() &&
+                                     (mask | delivery->former_order_mask()) == 0 &&
+                                     has_other_order_digest(request.stored, successors);
   context.former_order_mask = is_corrected && !state.is_retracted() ? mask & ~delivery->former_order_mask() : 0;
-  // An undelivered message follows the PACS, and release 0.3.0 did not store which order it had sent.
+  // An undelivered message follows the PACS, and release 0.3.0 did not store which order it had sent. The further bits
+  // are the orders of earlier attempts.
   const bool has_fixed_order = delivery->outcome() != wire::REPORT_OUTCOME_UNSPECIFIED && delivery->has_sent_subject();
-  const bool has_other_order = (has_successor ? delivery->is_retraction_omitted()
-                                              : ((mask % 2 == 1 && (has_fixed_order || is_corrected)) ||
-                                                 delivery->former_order_mask() % 2 == 1));
+  const bool may_hit_successor = successors.has_unknown_subject && (mask | delivery->former_order_mask()) != 0;
+  const bool has_other_order =
+      (has_successor ? delivery->is_retraction_omitted() || may_have_other_number || may_hit_successor
+                     : ((mask % 2 == 1 && (has_fixed_order || is_corrected)) || mask > 1 ||
+                        delivery->former_order_mask() % 2 == 1));
   if (has_other_order) {
     request_review(state, "the image has another order than its HL7 message had; correct the result in the RIS",
                    has_successor ? "" : verdict.accession_number);
@@ -226,6 +288,7 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   state.set_is_duplicate_acknowledged(state.is_duplicate_acknowledged() &&
                                       (verdict.copies.has_copy || !verdict.former_result_ids.empty()));
   if (!verdict.has_image) {
+    TWINFER_ASSIGN_OR_RETURN(state, check_excluded_correction(context, request, state));
     TWINFER_ASSIGN_OR_RETURN(state, handle_wrong_result(context, request, state, verdict, instances));
     TWINFER_ASSIGN_OR_RETURN(state, check_changed_report_uids(context, request, state));
     TWINFER_ASSIGN_OR_RETURN(state, check_unknown_reports(context, request, state));
@@ -257,12 +320,13 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
                    "a rejection note under another patient lists the image; unless it rejects a former version, remove "
                    "the result at each destination");
   }
-  std::set<std::string> replaced_destinations;
-  if (has_successor && verdict.has_other_pixels) {
-    TWINFER_ASSIGN_OR_RETURN(replaced_destinations, list_replaced_destinations(context.database, request.id));
+  SuccessorSummary successors;
+  if (has_successor) {
+    TWINFER_ASSIGN_OR_RETURN(successors, summarize_successors(context.database, request.id));
   }
-  state = add_copy_alert(context, request, state, replaced_destinations);
-  return check_order(context, request, state, verdict);
+  state = add_copy_alert(context, request, state,
+                         verdict.has_other_pixels ? successors.replaced_destinations : std::set<std::string>());
+  return check_order(context, request, state, verdict, successors);
 }
 
 Result<std::vector<std::string>> query_patient_studies(PacsClient& client, const std::string& patient_id) {

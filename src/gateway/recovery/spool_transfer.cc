@@ -12,6 +12,7 @@
 #include "gateway/spool/lost_requests.h"
 #include "gateway/spool/row_batches.h"
 #include "gateway/spool/state_repair.h"
+#include "gateway/spool/study_state.h"
 #include "gateway/spool/tombstone_path.h"
 #include "gateway/spool/tombstone_store.h"
 
@@ -121,6 +122,15 @@ bool hold_conflicting_reports(Transaction& transaction, const RequestContents& r
   return has_conflict;
 }
 
+// The receiver may still process an HL7 message whose study's lease has stayed in the source.
+void lease_interrupted_study(Transaction& transaction, const wire::SpooledRequest& stored) {
+  const wire::Delivery* message = find_delivery(stored, kHl7Destination);
+  if (message != nullptr && std::ranges::count(message->unresolved_tokens(), message->start_token()) > 0) {
+    acquire_study_lease(transaction, stored.origin().identifiers().study_instance_uid(), message->start_token(),
+                        kMaxStudyLeaseDuration);
+  }
+}
+
 void import_batch(Transaction& transaction, std::vector<ExportedRequest>& batch, uint64_t move_id,
                   const MoveProgress& progress, TransferSummary& summary) {
   const std::set<std::string> model_names = transaction.list_model_names();
@@ -146,6 +156,7 @@ void import_batch(Transaction& transaction, std::vector<ExportedRequest>& batch,
         contents.hold_cause = std::max(contents.hold_cause, std::optional(HoldCause::kPossibleCorrection));
       }
       insert_request(transaction, contents);
+      lease_interrupted_study(transaction, contents.stored);
     }
   }
   cursor.set_move_id(move_id);

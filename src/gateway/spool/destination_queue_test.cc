@@ -2,10 +2,12 @@
 
 #include "base/file.h"
 #include "gateway/recovery/access_log_import.h"
+#include "gateway/recovery/spool_transfer.h"
 #include "gateway/rendering/hl7_message.h"
 #include "gateway/spool/recheck_state.h"
 #include "gateway/spool/retraction_queue.h"
 #include "gateway/spool/state_repair.h"
+#include "gateway/spool/study_state.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -140,6 +142,22 @@ TEST_F(DestinationQueueTest, CancelledMessageKeepsItsStudyUntilTheLeaseEnds) {
   ASSERT_TRUE(spool_->get_reports().mark_refused(message, "late").is_ok());
   add_image();
   EXPECT_FALSE(claim_message());
+}
+
+TEST_F(DestinationQueueTest, InterruptedMessageKeepsItsStudyAfterAMove) {
+  add_image();
+  ASSERT_TRUE(start_message(claim_message().value()));
+  add_image();
+  SpoolOptions target_options = options_;
+  target_options.database_url.clear();
+  target_options.data_directory = directory_ / "target";
+  std::filesystem::create_directories(target_options.data_directory);
+  auto target = *Spool::open_spool(target_options);
+  ASSERT_TRUE(copy_spool(*spool_, *target).is_ok());
+  spool_ = std::move(target);
+  EXPECT_FALSE(claim_message());
+  advance_clock(kMaxStudyLeaseDuration);
+  EXPECT_TRUE(claim_message());
 }
 
 TEST_F(DestinationQueueTest, LargeStudyDelaysNoOtherMessage) {
@@ -350,6 +368,13 @@ TEST_F(Hl7CorrectionTest, DropOfADestinationCoversSeveralBatches) {
   EXPECT_EQ(*spool_->get_reports().drop_destination("hl7"), 0);
 }
 
+TEST_F(Hl7CorrectionTest, DropOfTheReceiverEndsItsRetractions) {
+  retract_result(deliver_version("1", 1));
+  EXPECT_EQ(*spool_->get_reports().drop_destination("viewer"), 0);
+  EXPECT_EQ(*spool_->get_reports().drop_destination("hl7"), 1);
+  EXPECT_THAT(list_retractions(), ::testing::IsEmpty());
+}
+
 TEST_F(Hl7CorrectionTest, PriorityOmitsAnImageThatANoteLists) {
   const RequestId rejected_id = deliver_version("1", 1);
   reject_instance("1");
@@ -480,14 +505,30 @@ TEST_F(Hl7CorrectionTest, RetractionAwaitsAHeldCorrectionThatMayRepeatALostOne) 
   const RequestId id = deliver_version("1", 1);
   restore_spool();
   const RequestId correction_id = add_version("1", 2);
-  EXPECT_THAT(*list_replaced_destinations(spool_->get_database(), id), ::testing::Contains("hl7"));
+  EXPECT_THAT(summarize_successors(spool_->get_database(), id)->replaced_destinations, ::testing::Contains("hl7"));
   hold_report(correction_id);
   ASSERT_TRUE(spool_->get_reports().release_all_holds().is_ok());
   retract_result(id);
   EXPECT_FALSE(can_start_retraction());
-  EXPECT_THAT(*list_replaced_destinations(spool_->get_database(), id), ::testing::IsEmpty());
+  EXPECT_THAT(summarize_successors(spool_->get_database(), id)->replaced_destinations, ::testing::IsEmpty());
   ASSERT_TRUE(spool_->get_reports().drop_report(correction_id).is_ok());
   EXPECT_TRUE(can_start_retraction());
+}
+
+TEST_F(Hl7CorrectionTest, SummaryShowsASuccessorWithoutAStoredOrder) {
+  const RequestId id = deliver_version("1", 1);
+  const RequestId correction_id = deliver_version("1", 2);
+  EXPECT_FALSE(summarize_successors(spool_->get_database(), id)->has_unknown_subject);
+  change_row(correction_id.to_bytes(), [](Transaction&, RequestRow& row) {
+    find_delivery(row.stored.value(), kHl7Destination)->clear_sent_subject();  // As in release 0.3.0.
+  });
+  EXPECT_TRUE(summarize_successors(spool_->get_database(), id)->has_unknown_subject);
+}
+
+TEST_F(Hl7CorrectionTest, DISABLED_CorrectionSchedulesARecheckOfItsPredecessor) {
+  const RequestId id = deliver_version("1", 1);
+  add_version("1", 2);
+  EXPECT_TRUE(load_request(id).stored.recheck().is_report_check_due());
 }
 
 TEST_F(Hl7CorrectionTest, DISABLED_RestoreRetractsNoMessageThatANoteHasHeldSinceTheBackup) {

@@ -241,6 +241,15 @@ Result<std::optional<LostRequest>> find_lost_request(SpoolDatabase& database, Re
   });
 }
 
+Result<bool> may_repeat_lost_request(SpoolDatabase& database, uint64_t event_number) {
+  return database.run_read([&](Transaction& transaction) -> Result<bool> {
+    const wire::SpoolState& state = transaction.get_state();
+    return event_number > state.restored_event_count() &&
+           (state.is_restore_open() || event_number <= state.restore_end_event_count()) &&
+           !DocumentStore::load_documents(transaction, kLostRequestKind, "", std::nullopt, 1).empty();
+  });
+}
+
 Result<LostRequestPage> list_lost_requests(SpoolDatabase& database, std::optional<RequestId> after_id,
                                            size_t max_count) {
   return database.run_read([&](Transaction& transaction) -> Result<LostRequestPage> {

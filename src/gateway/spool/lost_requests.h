@@ -20,6 +20,9 @@ Status apply_request_log(Spool& spool, RequestLog& log);
 
 Result<std::optional<LostRequest>> find_lost_request(SpoolDatabase& database, RequestId id);
 
+// Whether the request with `event_number` was accepted during the last restore, and that has lost any request.
+Result<bool> may_repeat_lost_request(SpoolDatabase& database, uint64_t event_number);
+
 struct LostRequestPage {
   std::vector<LostRequest> requests;  // In the order of their ids.
   std::optional<RequestId> last_id;   // Precedes the next page. Absent on the last one.

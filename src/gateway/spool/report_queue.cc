@@ -525,7 +525,8 @@ Result<size_t> ReportQueue::drop_destination(const std::string& destination) {
       batch.emplace_back(create_tombstone(wire::Tombstone::DROPPED_DELIVERY, id + destination)).set_cause(destination);
     }
   }
-  size_t dropped_count = 0;
+  TWINFER_ASSIGN_OR_RETURN(size_t dropped_count,
+                           destination == kHl7Destination ? drop_all_retractions(database_) : Result<size_t>(0));
   TWINFER_RETURN_IF_ERROR(
       database_.get_tombstones().add_tombstones(batches, [&](Transaction& transaction, size_t batch_index) {
         dropped_count += batches[batch_index].size();

@@ -126,7 +126,7 @@ class ReportQueue {
   // Erases the report and its delivery context. The request's outcome stays. kNotFound for an unknown `id`.
   Status drop_report(RequestId id, const std::optional<Receipt>& receipt = {},
                      const std::function<void()>& log_command = nullptr);
-  // Drops the undelivered reports of one destination, and returns their number. Leaves no tombstone.
+  // Drops the undelivered reports and the retractions of one destination, and returns their number.
   Result<size_t> drop_destination(const std::string& destination);
 
   // The held reports whose request id is above `after_id`, by request id. list_reports() and retry_reports() omit them.

@@ -88,6 +88,9 @@ void record_refused_correction(const RefusalEvent& refusal, RequestRow& row) {
       (input->second.input_digest != stored.input_digest() ||
        row.get_image().content_tags() != refusal.identifiers.content_tags())) {
     stored.set_ineligible_content_tags(refusal.identifiers.content_tags());
+    if (refusal.identifiers.study_instance_uid() != row.get_image().study_instance_uid()) {  // Whatever its order.
+      stored.set_correction_study_uid(refusal.identifiers.study_instance_uid());
+    }
   } else if (!stored.is_image_outdated()) {
     stored.clear_ineligible_content_tags();
   }

@@ -12,6 +12,8 @@
 namespace twinfer::gateway {
 namespace {
 
+constexpr size_t kMaxReplacingCopyCount = 64;
+
 wire::Delivery* find_hl7_delivery(RequestRow& row) {
   return row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
 }
@@ -66,21 +68,48 @@ std::vector<RequestRow> load_successors(Transaction& transaction, const RequestR
   return successors;
 }
 
+// The other requests of the study and model with the exposure of `row`, whose results are not known to be wrong. A
+// correction that gives the image another SOP Instance UID supersedes nothing.
+std::vector<RequestRow> load_exposure_copies(Transaction& transaction, const RequestRow& row) {
+  const auto get_model_name = [&](const RequestRow& request) {
+    const auto version = transaction.read_version(request.stored->version_id());
+    return version != nullptr ? version->manifest.name : "";
+  };
+  const std::string exposure_key = get_exposure_key(row.stored.value());
+  std::vector<RequestRow> copies;
+  if (!exposure_key.empty()) {
+    copies = load_rows(transaction, list_indexed_ids(transaction, IdentifierKind::kExposure, exposure_key, "",
+                                                     kMaxReplacingCopyCount));
+  }
+  std::erase_if(copies, [&](RequestRow& copy) {
+    const wire::Delivery* delivery = find_hl7_delivery(copy);
+    return delivery == nullptr || copy.get_image().sop_instance_uid() == row.get_image().sop_instance_uid() ||
+           copy.get_image().study_instance_uid() != row.get_image().study_instance_uid() ||
+           get_model_name(copy) != get_model_name(row) || copy.stored->recheck().is_retracted() ||
+           delivery->former_order_mask() != 0 || !has_acknowledgement(*delivery);
+  });
+  return copies;
+}
+
 struct Replacement {
   wire::Delivery delivery;
   // It was accepted after the end of the last restore, so it repeats no lost request, and its report is held.
   bool is_new_and_held = false;
 };
 
-// The acknowledged or undelivered messages of the successors, if a receiver may file them in place of the one with
-// `subject`.
+// The acknowledged or undelivered messages of the successors, and the acknowledged ones of a removed image's copies, if
+// a receiver may file them in place of the one with `subject`.
 std::vector<Replacement> list_replacements(Transaction& transaction, const RequestRow& row,
                                            const wire::Hl7Subject& subject) {
   std::vector<Replacement> replacements;
   const wire::SpoolState& state = transaction.get_state();
   const bool is_restore_end_known = !state.is_restore_open() && state.has_restore_end_event_count() &&
                                     state.restore_end_event_count() >= state.uncertain_event_count();
-  for (RequestRow& successor : load_successors(transaction, row)) {
+  std::vector<RequestRow> successors = load_successors(transaction, row);
+  if (successors.empty() && row.stored.value().recheck().is_retracted()) {
+    successors = load_exposure_copies(transaction, row);
+  }
+  for (RequestRow& successor : successors) {
     const wire::Delivery* delivery = find_hl7_delivery(successor);
     if (delivery != nullptr &&
         (delivery->outcome() == wire::REPORT_OUTCOME_UNSPECIFIED || has_acknowledgement(*delivery)) &&
@@ -200,19 +229,22 @@ Status requeue_replaced_retractions(SpoolDatabase& database, const std::set<std:
   });
 }
 
-Result<std::set<std::string>> list_replaced_destinations(SpoolDatabase& database, RequestId id) {
-  return database.run_read([&](Transaction& transaction) -> Result<std::set<std::string>> {
-    std::set<std::string> destinations;
+Result<SuccessorSummary> summarize_successors(SpoolDatabase& database, RequestId id) {
+  return database.run_read([&](Transaction& transaction) -> Result<SuccessorSummary> {
+    SuccessorSummary summary;
     for (const RequestRow& successor :
          load_successors(transaction, load_row(transaction, id.to_bytes()).value_or(RequestRow()))) {
-      for (const wire::Delivery& delivery : successor.stored.value().deliveries()) {
+      summary.last_order_digest = successor.stored.value().order_digest();
+      for (const wire::Delivery& delivery : successor.stored->deliveries()) {
+        summary.has_unknown_subject |=
+            delivery.destination() == kHl7Destination && delivery.start_token() != 0 && !delivery.has_sent_subject();
         if (has_acknowledgement(delivery) ||
             (delivery.outcome() == wire::REPORT_OUTCOME_UNSPECIFIED && !successor.get_hold_cause())) {
-          destinations.insert(delivery.destination());
+          summary.replaced_destinations.insert(delivery.destination());
         }
       }
     }
-    return destinations;
+    return summary;
   });
 }
 
@@ -245,6 +277,25 @@ Result<bool> drop_retraction(SpoolDatabase& database, RequestId id, const std::f
     remove_retractions(transaction, id.to_bytes(), row, UINT32_MAX);
     return true;
   });
+}
+
+Result<size_t> drop_all_retractions(SpoolDatabase& database) {
+  constexpr size_t kDropBatchSize = 32;  // Other transactions run between the batches.
+  size_t dropped_count = 0;
+  std::vector<RequestId> ids;
+  do {
+    const RequestId last_id = ids.empty() ? RequestId() : ids.back();
+    TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
+      ids = list_retraction_ids(transaction, last_id, kDropBatchSize);
+      for (const RequestId& id : ids) {
+        std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
+        remove_retractions(transaction, id.to_bytes(), row, UINT32_MAX);
+      }
+      return Status();
+    }));
+    dropped_count += ids.size();
+  } while (ids.size() == kDropBatchSize);
+  return dropped_count;
 }
 
 std::vector<RequestId> list_retraction_ids(Transaction& transaction, RequestId after_id, size_t max_count) {
@@ -303,8 +354,8 @@ Result<std::optional<LeasedRetraction>> start_retraction(SpoolDatabase& database
           return std::optional<LeasedRetraction>();
         }
         return std::optional(LeasedRetraction{token, std::move(record), load_site_findings(row->stored.value()),
-                                              delivery->has_sent_subject(), index, subject,
-                                              load_study_priority(transaction, retraction.image, subject)});
+                                              delivery->has_sent_subject() && delivery->start_token() != 0, index,
+                                              subject, load_study_priority(transaction, retraction.image, subject)});
       });
 }
 

@@ -44,8 +44,13 @@ Status queue_order_retractions(SpoolDatabase& database, RequestId id, uint32_t s
 // For the predecessors of a message that the receiver has refused after its commit, and that thus replaces none.
 Status requeue_replaced_retractions(SpoolDatabase& database, const std::set<std::string>& predecessor_ids);
 
-// The destinations that have a report of a successor of `id`, or that get one without an administrator's release.
-Result<std::set<std::string>> list_replaced_destinations(SpoolDatabase& database, RequestId id);
+struct SuccessorSummary {
+  // Those that have a successor's report, or that get one without an administrator's release.
+  std::set<std::string> replaced_destinations;
+  std::string last_order_digest;     // Empty without a successor.
+  bool has_unknown_subject = false;  // Release 0.3.0 has sent a successor's HL7 message, perhaps for the former order.
+};
+Result<SuccessorSummary> summarize_successors(SpoolDatabase& database, RequestId id);
 
 // An erasure would delete the identifiers that a queued retraction needs, so this returns kUnavailable if one of `ids`
 // has one.
@@ -54,6 +59,9 @@ Status check_no_retraction(Transaction& transaction, std::span<const std::string
 // Unless the request has an undelivered report. Returns whether it had a retraction, and first calls `log_command`,
 // which may be null.
 Result<bool> drop_retraction(SpoolDatabase& database, RequestId id, const std::function<void()>& log_command);
+
+// Returns their number.
+Result<size_t> drop_all_retractions(SpoolDatabase& database);
 
 // Each returns the first ones above `after_id`, by request id.
 std::vector<RequestId> list_retraction_ids(Transaction& transaction, RequestId after_id, size_t max_count);

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "gateway/rendering/hl7_message.h"
+#include "gateway/rendering/instance_header.h"
 #include "gateway/spool/request_changes.h"
 #include "gateway/spool/row_batches.h"
 
@@ -37,6 +39,18 @@ void visit_reports(Transaction& transaction, const std::string& condition,
       visit_rows(rows);
     }
   } while (ids.size() == kPageRowCount);
+}
+
+// The message may have left in the lost part, and its order numbers end with the delivery context.
+void assume_sent_subject(RequestRow& row) {
+  wire::Delivery* delivery = row.stored ? find_delivery(*row.stored, kHl7Destination) : nullptr;
+  if (delivery == nullptr || delivery->has_sent_subject() || delivery->outcome() != wire::REPORT_OUTCOME_UNSPECIFIED) {
+    return;
+  }
+  if (const Result<imaging::DicomAttributes> image = decode_delivery_context(row.delivery_context.value_or(""));
+      image.is_ok() && row.delivery_context) {
+    record_sent_subject(create_hl7_subject(*image), *delivery);
+  }
 }
 
 }  // namespace
@@ -120,8 +134,13 @@ void mark_restored(Transaction& transaction, std::string_view evidence) {
   state.set_timeline_id(get_system_random().generate_uint64());
   state.clear_confirmed_gateway_names();
   size_t held_count = 0;
-  visit_reports(transaction, fmt::format("coalesce(hold_cause, 0) < {}", int(HoldCause::kRestoredSpool)),
-                [&](auto rows) { held_count += reconcile_rows(transaction, RestoreEvent(), rows).actions.size(); });
+  visit_reports(transaction, "TRUE", [&](std::span<RequestRow> rows) {
+    for (RequestRow& row : rows) {
+      assume_sent_subject(row);
+      held_count += size_t(row.get_hold_cause() < HoldCause::kRestoredSpool);
+    }
+    reconcile_rows(transaction, RestoreEvent(), rows);
+  });
   if (held_count > 0) {
     spdlog::warn("holding {} reports, which a later correction may have withdrawn; see /v1/reports/held", held_count);
   }
