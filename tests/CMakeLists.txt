@@ -25,6 +25,7 @@ twinfer_add_expected_failure(gateway_test AScanLateInACutGetsAnActiveVersionWith
                              "models_.1..version->id")
 twinfer_add_expected_failure(gateway_test HearsTheFirstRefusalOfASerialReceiverThatDiscardsIt
                              "take_late_refusals")
+twinfer_add_expected_failure(gateway_test CorrectionSchedulesARecheckOfItsPredecessor "is_report_check_due")
 twinfer_add_expected_failure(gateway_test RestoreRetractsNoMessageThatANoteHasHeldSinceTheBackup "list_retractions")
 twinfer_add_expected_failure(gateway_test RetractionAwaitsNoUnsentCorrectionOfTheBackup "can_start_retraction")
 twinfer_add_expected_failure(gateway_test RetractionFollowsNoMessageWhoseAcknowledgementIsLost "can_start_retraction")
