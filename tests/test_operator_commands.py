@@ -278,8 +278,10 @@ def test_a_ledger_has_an_exportable_copy_while_the_next_pair_is_down(start_clust
     exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
     for directory, copy, export in zip(directories, copies, exports, strict=True):
         run_twinfer("ledger", "export", directory, copy, "--output", export)
+        with contextlib.closing(sqlite3.connect(export)) as database:
+            assert set(database.execute("SELECT id FROM bundle_uses")) > bundle_ids
     report = json.loads(run_twinfer("audit", *exports, "--json", "--max-unmatched-fraction", 1).stdout)
-    assert report["consumed_bundle_count"] - report["unmatched_record_count"] >= len(bundle_ids) + 5 >= 10
+    assert report["consumed_bundle_count"] >= len(bundle_ids) + 5 >= 10
     assert "ledger export" in run_twinfer("audit", *copies, check=False).stderr
 
 

@@ -8,6 +8,8 @@
 
 **Fix.** The operator says which it is. A repetition keeps the number and the other signature, as in 0.3.0, and warns that a return needs `--new-serial-number`. An omitted server's `status` names that flag too.
 
+A tester of this fix (a model) found that the flag was ignored in a file with one signature. It now always gives a new number, so only the first operator passes it.
+
 **Cost.** One flag. The test of the return now passes it.
 
 **Test.** `ARepeatedSignatureKeepsTheOtherSignatureAndTheSerialNumber`, which fails without the fix, and `test_a_pair_serves_again_after_its_former_file_is_signed_again`.

@@ -137,7 +137,7 @@ Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identi
   PairUpdate update = cluster.pair_update;
   wire::SignedPairUpdate signed_update;
   TWINFER_CHECK(signed_update.ParseFromString(update.signed_update));
-  if ((needs_new_serial_number && update.validity.is_ok()) ||
+  if (needs_new_serial_number ||
       (!verify_signature(cluster, signed_update, 0).is_ok() && !verify_signature(cluster, signed_update, 1).is_ok())) {
     if (update.cluster_id.empty()) {
       update.cluster_id = Id<ClusterConfig>::generate(get_system_random()).to_hex();

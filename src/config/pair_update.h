@@ -14,7 +14,7 @@ inline constexpr size_t kMaxPairUpdateBytes = size_t{1} << 20;
 PairUpdate read_pair_update(TableReader table, const ClusterConfig& cluster);
 
 // Adds the signature of `authority`, a CA of one of the operators, to the cluster file. If the file's signatures are of
-// other pairs, or are complete and `needs_new_serial_number` is set, it removes them and raises the serial number, to
+// other pairs, or if `needs_new_serial_number` is set, it removes them and raises the serial number, to
 // at least `min_serial_number`. Returns the file's new contents.
 Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identity::Credentials& authority,
                                  uint64_t min_serial_number = 0, bool needs_new_serial_number = false);

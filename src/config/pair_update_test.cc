@@ -122,6 +122,14 @@ TEST_F(PairUpdateTest, ARepeatedSignatureKeepsTheOtherSignatureAndTheSerialNumbe
   }
 }
 
+TEST_F(PairUpdateTest, ARequestedSerialNumberIsNewAlsoInAFileWithOneSignature) {
+  for (const uint64_t min_serial_number : {10, 20}) {
+    const auto cluster =
+        sign_pairs(path_, files_.authorities.at("first"), min_serial_number, /*needs_new_serial_number=*/true);
+    EXPECT_EQ(cluster->pair_update.serial_number, min_serial_number);
+  }
+}
+
 TEST_F(PairUpdateTest, ARevokedCaCannotSign) {
   const std::string serial_number = identity::get_serial_number(files_.authorities.at("first").get_chain().front());
   replace_text("name = 'first'\n", fmt::format("name = 'first'\nrevoked_serial_numbers = ['{}']\n", serial_number));
