@@ -8,7 +8,7 @@
 
 **Fix.** The acknowledgement is stored in the transaction that releases the study's lease, whatever has become of the report. The retraction needs that lease, so it sees it. A late refusal undoes it.
 
-**Left.** If the gateway crashes before that commit, and the correction is then cancelled, the retraction is sent. The spool equals that of a [crash before the write](lost-acknowledgement-omits-stat.md),
+**Left.** If a crash or the connection loses the acknowledgement, and the correction is then cancelled or superseded, the retraction is sent. The spool equals that of a [crash before the write](lost-acknowledgement-omits-stat.md),
 where omitting it would leave a wrong result. The alert `copy_orphaned` covers both.
 
 **Cost.** None.

@@ -53,21 +53,6 @@ void queue_order_retraction(Transaction& transaction, RequestRow& row, uint32_t 
   }
 }
 
-// The undamaged ones, in their order.
-std::vector<RequestRow> load_successors(Transaction& transaction, const RequestRow& row) {
-  std::vector<RequestRow> successors;
-  std::set<std::string> visited_ids = {row.id};
-  for (std::string id = row.stored ? row.stored->superseding_id() : ""; !id.empty() && visited_ids.insert(id).second;) {
-    std::optional<RequestRow> successor = load_row(transaction, id);
-    if (!successor || !successor->stored) {
-      break;
-    }
-    id = successor->stored->superseding_id();
-    successors.push_back(*std::move(successor));
-  }
-  return successors;
-}
-
 // The other requests of the study and model with the exposure of `row`, whose results are not known to be wrong. A
 // correction that gives the image another SOP Instance UID supersedes nothing.
 std::vector<RequestRow> load_exposure_copies(Transaction& transaction, const RequestRow& row) {
@@ -148,6 +133,20 @@ void remove_retractions(Transaction& transaction, const std::string& id, std::op
 }
 
 }  // namespace
+
+std::vector<RequestRow> load_successors(Transaction& transaction, const RequestRow& row) {
+  std::vector<RequestRow> successors;
+  std::set<std::string> visited_ids = {row.id};
+  for (std::string id = row.stored ? row.stored->superseding_id() : ""; !id.empty() && visited_ids.insert(id).second;) {
+    std::optional<RequestRow> successor = load_row(transaction, id);
+    if (!successor || !successor->stored) {
+      break;
+    }
+    id = successor->stored->superseding_id();
+    successors.push_back(*std::move(successor));
+  }
+  return successors;
+}
 
 void queue_retraction(Transaction& transaction, RequestRow& row, uint32_t subject_mask) {
   wire::Delivery* delivery = find_hl7_delivery(row);

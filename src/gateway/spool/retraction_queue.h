@@ -23,6 +23,9 @@ struct LeasedRetraction {
   WorklistPriority priority = WorklistPriority::kRoutine;  // Of the study's other results.
 };
 
+// In their order, up to the first missing or damaged one.
+std::vector<RequestRow> load_successors(Transaction& transaction, const RequestRow& row);
+
 // Does nothing unless the receiver may have the request's message. `subject_mask` has a bit for each of
 // list_sent_subjects(), since a retry may have gone to another order. The caller saves `row`.
 void queue_retraction(Transaction& transaction, RequestRow& row, uint32_t subject_mask = UINT32_MAX);
