@@ -25,10 +25,10 @@ def create_scan(seed=0, **attributes):
     return create_image_dataset(np.asarray(generate_image(IMAGE_SIZE, IMAGE_SIZE, seed=seed)), 8, **attributes)
 
 
-def request_association(entity, port, pacs=None, ae_title="TWINFER"):
+def request_association(entity, port, pacs=None, ae_title="TWINFER", **association_options):
     """The association only sends. pynetdicom's reactor thread, which polls for requests, could otherwise take a
     response before it has paused, and the sender would time out. `pacs` gets each image first."""
-    association = entity.associate("127.0.0.1", port, ae_title=ae_title)
+    association = entity.associate("127.0.0.1", port, ae_title=ae_title, **association_options)
     get_message = association.dimse.get_msg
     association.dimse.get_msg = lambda block: get_message(block) if block else (None, None)
     send_c_store = association.send_c_store

@@ -9,6 +9,7 @@ import time
 import pynetdicom
 import pytest
 from gateway_client import Gateway, create_certificate
+from mock_pacs import request_association
 
 VALIDITY_S = 15
 AUTHORITY_CONFIG = """[ca]
@@ -43,7 +44,7 @@ def issue_client_certificate(directory):
 def open_association(cluster, **options):
     entity = pynetdicom.AE("STORESCU")
     entity.add_requested_context(pynetdicom.sop_class.Verification)
-    return entity.associate("127.0.0.1", cluster.get_node("gateway0")["dicom_port"], ae_title="TWINFER", **options)
+    return request_association(entity, cluster.get_node("gateway0")["dicom_port"], **options)
 
 
 def test_open_connection_serves_no_request_after_its_certificate_has_expired(start_cluster, tmp_path):

@@ -260,6 +260,8 @@ def test_refusal_after_the_commit_is_listed_and_a_resend_gets_another_message(ga
             return refusals[0]
         return commit + (refusals[0] if occasion == "at once" else b"")
 
+    # An earlier test may have stopped the receiver before an acknowledgement, and that message would be refused too.
+    wait_until(lambda: not gateway.send_request("/v1/reports").json["reports"], 120)
     refusal_count = gateway.get_metric("hl7_late_refusals_total")
     receiver.create_response = commit_and_refuse
     gateway.store_scans([scan])

@@ -572,7 +572,8 @@ def test_a_rolling_upgrade_from_the_previous_release_loses_no_request(fleet, twi
     )
 
 
-@pytest.mark.parametrize("version", [None, "0.2.0"])
+# A saturated pair of 0.2.0 never serves a scan that is over 3 s old.
+@pytest.mark.parametrize("version", [None, pytest.param("0.2.0", marks=pytest.mark.needs_free_cores)])
 def test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request(fleet, twinfer_binary, tmp_path, version):
     """Upgrades from release `version` to this build, or else from this build to a mutant."""
     new_binary = Path(f"{twinfer_binary}_next_client_protocol")

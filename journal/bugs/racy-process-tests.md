@@ -1,0 +1,14 @@
+# Process tests that could fail without a fault of the product
+
+**Found by** a review of the new process tests (a model), and by repeated runs of the suite under load.
+
+**Method.** A temporary pytest plugin forced interleavings: it delayed the test's thread before each line, the mock PACS's and the HL7 receiver's handlers, and Orthanc's queries, and it applied each
+change of the mock PACS between two queries of one recheck. No limit, workload or seed of a test has changed.
+
+| Test | Cause | Forced by | Repair |
+|---|---|---|---|
+| `test_refusal_after_the_commit_is_listed_and_a_resend_gets_another_message` | The previous test stopped the shared receiver between a message and its acknowledgement. The repeated message then got this test's refusal | An acknowledgement after 0.4 s, and the scan after 1.5 s | It first waits for an empty queue |
+| `test_open_connection_serves_no_request_after_its_certificate_has_expired` | pynetdicom's reactor thread took the C-ECHO's response, so the sender timed out | A delay of the reactor after its checkpoint | It uses `request_association()`, as the other senders do |
+| `test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request[0.2.0]` | On an overloaded machine one scan became late. Three other senders left the pair of 0.2.0 no spare capacity, so that scan got 202 after 50 s | Pauses of a server for 1.5 s. This release served every scan within 11 s under them | The marker `needs_free_cores`, since that release's binary cannot change |
+
+One further failure was the product's: [a database outage could discard finished results](outage-discards-results.md).
