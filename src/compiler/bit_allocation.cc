@@ -330,7 +330,7 @@ BitAllocation predict_errors(const std::vector<Layer>& layers, std::span<const S
     }
   }
   allocation.deviations = variances.cwiseSqrt();
-  allocation.miss_rate = compute_miss_rate(scores, limits.error_factor * allocation.deviations, limits.tolerance);
+  allocation.miss_rate = compute_miss_rate(scores, allocation.deviations, limits.error_factor, limits.tolerance);
   return allocation;
 }
 

@@ -9,6 +9,9 @@
 
 namespace twinfer::compiler {
 
+// The smallest assumed ratio of the real errors to the first-order prediction.
+inline constexpr double kMinErrorFactor = 1.2;
+
 struct ScoreSample {
   // To first order, the score's error is slope * (direction . the errors of all logits).
   Eigen::VectorXd direction;
@@ -18,6 +21,8 @@ struct ScoreSample {
   // example for a rare finding.
   double boundary_slope = 0;
   double boundary_weight = 0;
+  // The gradients assume a channel to be active that is not, so no measured error can lower their prediction.
+  bool has_activated_channel = false;
 
   // The sample's term of the miss rate, for a Gaussian error with this `deviation` along `direction`.
   double compute_miss_rate(double deviation, double tolerance) const;
@@ -25,8 +30,9 @@ struct ScoreSample {
   double get_importance() const { return weight * slope * slope + boundary_weight * boundary_slope * boundary_slope; }
 };
 
-// The mean of the samples' terms. `deviations` has one element for each.
-double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::VectorXd& deviations, double tolerance);
+// The mean of the samples' terms. `deviations` has one element for each, and `error_factor` is the ratio of the real
+// errors to those.
+double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::VectorXd& deviations, double error_factor, double tolerance);
 
 // `logits` has the elements of all outputs, and `outputs` describes those of `graph`. Consecutive values of
 // `draw_index` take the outputs in turn, so that the layers of each get a gradient.

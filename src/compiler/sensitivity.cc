@@ -1,7 +1,5 @@
 #include "compiler/sensitivity.h"
 
-#include <atomic>
-
 #include "base/worker_pool.h"
 #include "compiler/decision_nodes.h"
 #include "compiler/float_evaluator.h"
@@ -112,7 +110,6 @@ class SensitivityMeter {
       tasks.emplace_back([&] { entry.second.finish_scans(scan_weights); });
     }
     run_tasks(tasks);
-    result_.has_activated_channel = has_activated_channel_;
     return std::move(result_);
   }
 
@@ -137,7 +134,7 @@ class SensitivityMeter {
     const Matrix magnitudes = input.cwiseAbs().cwiseMax(opened_input.cwiseAbs());
     if (const std::optional<Index> channel =
             activate_dominant_channel(is_rare, magnitudes, result_gradient, gradient)) {
-      has_activated_channel_ = true;
+      result_.scores[scan].has_activated_channel = true;
       const double fraction = static_cast<double>(scan % kBatchSize + 1) / (kBatchSize + 1);
       input.col(*channel).setConstant(static_cast<float>(function ? fraction * function->get_table_end() : 0));
     }
@@ -223,7 +220,6 @@ class SensitivityMeter {
 
   // Of the head activations: 1 for each validation scan's active channels.
   std::map<NodeIndex, Matrix> head_activities_;
-  std::atomic<bool> has_activated_channel_ = false;
   Sensitivity result_;
 };
 

@@ -26,8 +26,6 @@ struct Sensitivity {
   // The last scans repeat the first validation scans at the decision boundaries. For each, by node: the gradient by the
   // input of each decision node that depends on no other one.
   std::vector<std::map<NodeIndex, Matrix>> decision_gradients;
-  // Whether the gradients assume a channel to be active that is not. No measured error then confirms them.
-  bool has_activated_channel = false;
 
   // Of each scan's score.
   Eigen::RowVectorXd get_importances() const;

@@ -33,8 +33,6 @@ constexpr size_t kValidationPeriod = 4;
 constexpr size_t kMaxValidationScanCount = 96;
 constexpr size_t kMaxHessianScanCount = 384;
 constexpr size_t kMaxOutlierSampleCount = 256;
-// The smallest assumed ratio of the real errors to the first-order prediction.
-constexpr double kMinErrorFactor = 1.2;
 // An error of more standard deviations among the validation scans shows that the tails are heavier than Gaussian.
 constexpr double kMaxDeviationCount = 3.5;
 // A smaller measured ratio shows that an inactive node hides errors, and not that fewer bits suffice.
@@ -323,9 +321,9 @@ class Tuner {
       if (is_reachable && factor <= limits.error_factor) {
         return TunedModel{std::move(model), allocation.miss_rate, is_limited_by_rings(allocation)};
       }
-      // The prediction can also be too high. But no measurement shows the errors of a channel that is inactive.
-      const double safe_factor = std::max(factor, sensitivity.has_activated_channel ? 1.0 : 0.0) * error_factor_;
-      const double miss_rate = compute_miss_rate(sensitivity.scores, safe_factor * allocation.deviations, tolerance_);
+      // The prediction can also be too high.
+      const double safe_factor = factor * error_factor_;
+      const double miss_rate = compute_miss_rate(sensitivity.scores, allocation.deviations, safe_factor, tolerance_);
       if (!is_reachable && miss_rate <= kMaxMissRate) {
         fallback = {std::move(model), miss_rate, true};
       }
@@ -340,7 +338,7 @@ class Tuner {
                           "'{}' adds the most error. {}",
                           tolerance_, max_ring_bits_, miss_rate, kMaxMissRate, errors.size(),
                           summarize_errors(errors).max_score_error, graph_.nodes[allocation.noisiest_node].name,
-                          advise_on_tolerance(sensitivity, safe_factor * allocation.deviations));
+                          advise_on_tolerance(sensitivity, allocation.deviations, safe_factor));
       }
       // The steps grow, because the ratio differs between allocations.
       const double failed_factor = limits.error_factor;
@@ -355,12 +353,12 @@ class Tuner {
     }
   }
 
-  std::string advise_on_tolerance(const Sensitivity& sensitivity, const Eigen::VectorXd& deviations) const {
+  std::string advise_on_tolerance(const Sensitivity& sensitivity, const Eigen::VectorXd& deviations, double error_factor) const {
     constexpr double kToleranceStep = 1.25;
     constexpr int kMaxStepCount = 16;
     for (int step_count = 1; step_count <= kMaxStepCount; ++step_count) {
       if (const double tolerance = tolerance_ * std::pow(kToleranceStep, step_count);
-          compute_miss_rate(sensitivity.scores, deviations, tolerance) <= kTargetMissRate) {
+          compute_miss_rate(sensitivity.scores, deviations, error_factor, tolerance) <= kTargetMissRate) {
         return fmt::format("Raise the tolerance to about {:.2g}", tolerance);
       }
     }
