@@ -405,15 +405,18 @@ def test_average_pool_with_other_divisors_is_refused(get_refusal, tmp_path):
     assert "differs between positions" in get_refusal(path)
 
 
-@pytest.mark.parametrize("form", ["batch_normalization", "layer_normalization", "spelled", "unit_norm"])
+@pytest.mark.parametrize(
+    "form", ["training_mode", "batch_normalization", "layer_normalization", "spelled", "unit_norm"]
+)
 def test_normalized_weights_match_onnx_runtime(form, evaluate_onnx, tmp_path):
     """BiT and NFNet standardize each filter in the graph."""
     builder = GraphBuilder()
     weights = builder.add_weights(1, 8, 72)
-    if form == "batch_normalization":
+    if form in ("training_mode", "batch_normalization"):
+        is_training = form == "training_mode"
         parameters = [builder.add_constant(builder.generator.uniform(0.1, 0.3, 8)) for _ in range(4)]
-        weights = builder.add_node("BatchNormalization", weights, *parameters, epsilon=0.01, training_mode=1)
-        builder.nodes[-1].output.extend(["running_mean", "running_variance"])
+        weights = builder.add_node("BatchNormalization", weights, *parameters, epsilon=0.01, training_mode=is_training)
+        builder.nodes[-1].output.extend(["running_mean", "running_variance"] * is_training)
     elif form == "layer_normalization":
         weights = builder.add_node("LayerNormalization", weights, builder.add_weights(1, 72), builder.add_weights(1, 1))
     elif form == "spelled":

@@ -12,7 +12,7 @@ which are 0 behind an inactive ReLU. It then allocated bits for the factor 0.
 
 - A channel is rare if under an eighth of the validation scans activate it. In each Hessian scan, the rare inactive channel with the largest effect gets the slope 1, if it adds a quarter to the active channels' variance.
 - A spline's table is then also measured within its range, and the next dense layer's range and magnitudes include the activated unit. Without these, a HardSwish unit missed by 0.04, and a second layer put 5 of 15 scans near the boundary out of range.
-- The measured errors then never lower the prediction. In any graph, a measured factor below 0.5 keeps the most precise allocation.
+- The measured errors never lower the prediction for those scans. In any graph, a measured factor below 0.5 keeps the most precise allocation.
 
 The scripts now have no miss, and largest errors of 0.0032, 0.0039 and 0.0007.
 

@@ -12,9 +12,9 @@ tf2onnx 1.18, and 36 Transformers 4.57 architectures or variants through Optimum
 | `Resizing` with `nearest` | The mode `tf_half_pixel_for_nn` | Its coordinates |
 | `UnitNormalization`, `ops.normalize` and `x * rsqrt(sum)` | A product with the inverse norm, with the limit on the sum, and Casts between the nodes | The pattern of the Div has these forms |
 | `AveragePooling2D` with `same` padding, on PyTorch | The pool of the padded image is divided by that of padded ones | Pad and pools run on constants, and a divisor that equals the windows' inner fractions makes the pool that counts no padding |
-| BiT and NFNet from TorchScript; normalized weights | BatchNormalization in training mode, LayerNormalization or ReduceL2 of a constant | They run at compile time, and no pattern matches a constant |
+| BiT and NFNet; normalized weights | BatchNormalization, LayerNormalization or ReduceL2 of a constant | They run at compile time, and no pattern matches a constant |
 
-The last three rows came from a second set of 154 exports. ONNX Runtime cannot run 4 of them, 3 give a LogSoftmax's probabilities, and 5 stay refused: a Max of two computed tensors, and a Div by the norm plus a constant. The other 142 match.
+The last three rows came from a second set of 154 exports. ONNX Runtime cannot run 4 of them, 3 give a LogSoftmax's probabilities, and 5 stay refused: a Max of two computed tensors, and a Div by the norm plus a constant. The other 142 match, and so does BiT-50 from both exporters.
 
 **Still refused, with the node's name.** Networks that the manual does not cover: ConvNeXt V2, Swin V2, MobileViT, LeViT and CvT.
 Files that ONNX Runtime cannot run either, since `Model.export` has turned a `Normalization`'s constants into inputs,

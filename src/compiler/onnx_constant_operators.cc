@@ -137,28 +137,34 @@ Result<Value> standardize_constant(const OnnxNode& node) {
   TWINFER_RETURN_IF_ERROR(node.check_result_size(result.dimensions));
   const bool is_batch = node.proto.op_type() == "BatchNormalization";
   // Before opset 14, further outputs select the training mode.
-  const bool is_training = node.get_integer("training_mode", 0) != 0 ||
-                           node.proto.output_size() - std::ranges::count(node.proto.output(), "") > 1;
-  if (!is_floating_point(result.element_type) || (is_batch && (!is_training || node.get_integer("spatial", 1) == 0))) {
-    return make_model_error("a constant must be floating-point, and be normalized by its own statistics");
+  const bool has_statistics = is_batch && node.get_integer("training_mode", 0) == 0 &&
+                              node.proto.output_size() - std::ranges::count(node.proto.output(), "") == 1;
+  if (!is_floating_point(result.element_type) || node.get_integer("spatial", 1) == 0) {
+    return make_model_error("a constant must be floating-point, and be normalized with spatial=1");
   }
   const int64_t rank = std::ssize(result.dimensions);
   TWINFER_ASSIGN_OR_RETURN(const size_t axis, normalize_axis(is_batch ? 1 : node.get_integer("axis", -1), rank));
   Dimensions axes = create_sequence(static_cast<int64_t>(axis), rank - static_cast<int64_t>(axis));
   axes[0] = is_batch ? 0 : axes[0];
-  TWINFER_ASSIGN_OR_RETURN(const ConstantValue means, reduce_constant(node, result, axes, "ReduceMean"));
+  const auto read_parameter = [&](size_t index) -> Result<ConstantValue> {
+    TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(index));
+    ConstantValue parameter = *constant;
+    parameter.dimensions.insert(parameter.dimensions.end(), is_batch ? rank - 2 : 0, 1);
+    return parameter;
+  };
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue means,
+                           has_statistics ? read_parameter(3) : reduce_constant(node, result, axes, "ReduceMean"));
   TWINFER_RETURN_IF_ERROR(combine_elements(result, means, std::minus()));
-  TWINFER_ASSIGN_OR_RETURN(const ConstantValue norms, reduce_constant(node, result, axes, "ReduceL2"));
-  const double term_count = static_cast<double>(result.elements.size()) / static_cast<double>(norms.elements.size());
+  ConstantValue squares = result;
+  TWINFER_RETURN_IF_ERROR(combine_elements(squares, result, std::multiplies()));
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue variances,
+                           has_statistics ? read_parameter(4) : reduce_constant(node, squares, axes, "ReduceMean"));
   const double epsilon = node.get_float("epsilon", 1e-5);
-  TWINFER_RETURN_IF_ERROR(combine_elements(result, norms, [&](double element, double norm) {
-    return element / std::sqrt(norm * norm / term_count + epsilon);
-  }));
+  TWINFER_RETURN_IF_ERROR(combine_elements(
+      result, variances, [&](double element, double variance) { return element / std::sqrt(variance + epsilon); }));
   for (size_t index = 1; index <= (node.has_input(2) ? 2 : 1); ++index) {
-    TWINFER_ASSIGN_OR_RETURN(const ConstantValue* parameter, node.get_constant(index));
-    ConstantValue operand = *parameter;
-    operand.dimensions.insert(operand.dimensions.end(), is_batch ? rank - 2 : 0, 1);
-    TWINFER_RETURN_IF_ERROR(combine_elements(result, operand, [&](double element, double value) {
+    TWINFER_ASSIGN_OR_RETURN(const ConstantValue parameter, read_parameter(index));
+    TWINFER_RETURN_IF_ERROR(combine_elements(result, parameter, [&](double element, double value) {
       return convert_element(index == 1 ? element * value : element + value, result.element_type);
     }));
   }

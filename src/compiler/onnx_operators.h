@@ -27,7 +27,7 @@ OperatorImporters list_window_importers();
 // A sum, product, mean, maximum or Euclidean norm of a constant.
 bool is_constant_reduction(const std::string& type);
 Result<Value> import_constant_reduction(const OnnxNode& node, Graph& graph);
-// LayerNormalization, or BatchNormalization in training mode, of a constant. That is how PyTorch standardizes weights.
+// LayerNormalization or BatchNormalization of a constant. That is how PyTorch standardizes weights.
 Result<Value> standardize_constant(const OnnxNode& node);
 // Evaluates `importer` for a node whose input 0 is a constant image.
 Result<Value> evaluate_on_constant_image(const OnnxNode& node, OperatorImporter importer);

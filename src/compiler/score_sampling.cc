@@ -85,7 +85,8 @@ double ScoreSample::compute_miss_rate(double deviation, double tolerance) const 
   return weight * std::erfc(limit / slope) + boundary_weight * std::erfc(limit / boundary_slope);
 }
 
-double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::VectorXd& deviations, double error_factor, double tolerance) {
+double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::VectorXd& deviations, double error_factor,
+                         double tolerance) {
   double sum = 0;
   for (Eigen::Index index = 0; index < deviations.size(); ++index) {
     const double factor = std::max(error_factor, samples[index].has_activated_channel ? kMinErrorFactor : 0);

@@ -32,7 +32,8 @@ struct ScoreSample {
 
 // The mean of the samples' terms. `deviations` has one element for each, and `error_factor` is the ratio of the real
 // errors to those.
-double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::VectorXd& deviations, double error_factor, double tolerance);
+double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::VectorXd& deviations, double error_factor,
+                         double tolerance);
 
 // `logits` has the elements of all outputs, and `outputs` describes those of `graph`. Consecutive values of
 // `draw_index` take the outputs in turn, so that the layers of each get a gradient.

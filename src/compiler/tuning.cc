@@ -353,7 +353,8 @@ class Tuner {
     }
   }
 
-  std::string advise_on_tolerance(const Sensitivity& sensitivity, const Eigen::VectorXd& deviations, double error_factor) const {
+  std::string advise_on_tolerance(const Sensitivity& sensitivity, const Eigen::VectorXd& deviations,
+                                  double error_factor) const {
     constexpr double kToleranceStep = 1.25;
     constexpr int kMaxStepCount = 16;
     for (int step_count = 1; step_count <= kMaxStepCount; ++step_count) {
