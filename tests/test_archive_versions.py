@@ -223,24 +223,57 @@ def test_moved_backup_retracts_a_message_whose_transmission_it_has_lost(
         wait_until(lambda: receiver.find_retractions(scan), 120)
 
 
-def test_result_of_an_earlier_release_is_retracted_after_an_ineligible_correction(
-    twinfer_binary, tmp_path, monkeypatch
-):
+@pytest.fixture
+def earlier_gateway(tmp_path):
+    """Runs release 0.3.0."""
+
     def start_release(gateway_set, **_):
         flags = [f"--gateway-set={setting}" for setting in gateway_set]
         return Cluster(release, tmp_path / "cluster").run_nodes("--dealers", 2, "--gateways", 1, *flags)
 
-    monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", [*pacs_index.IMAGE_KEYWORDS, "BodyPartExamined"])
     release = Program(get_release_binary("0.3.0"))
     settings = ["dicom.reports.recheck_interval_s=0.5"]
     with start_reporting_gateway(release.run_process, start_release, tmp_path, settings) as gateway:
         gateway.pacs.allow_retrieval()
-        phantom, knee, unchanged = (deliver_scan(gateway) for _ in range(3))
-        gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
-        gateway.cluster = Cluster(Program(twinfer_binary), gateway.cluster.directory)
-        gateway.cluster.restart_node("gateway0")
-        store_scan(gateway, change_scan(phantom, QualityControlImage="YES"))
-        gateway.pacs.index.replace_instance(knee, change_scan(knee, BodyPartExamined="KNEE"))
-        wait_until(lambda: list_notes(gateway, phantom) and list_notes(gateway, knee), 120)
-        wait_for_further_rechecks(gateway, unchanged)
-        assert list_notes(gateway, unchanged) == []
+        yield gateway
+
+
+def upgrade_gateway(gateway, twinfer_binary):
+    gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+    gateway.cluster = Cluster(Program(twinfer_binary), gateway.cluster.directory)
+    gateway.cluster.restart_node("gateway0")
+
+
+def test_result_of_an_earlier_release_is_retracted_after_an_ineligible_correction(
+    earlier_gateway, twinfer_binary, monkeypatch
+):
+    gateway = earlier_gateway
+    monkeypatch.setattr(pacs_index, "IMAGE_KEYWORDS", [*pacs_index.IMAGE_KEYWORDS, "BodyPartExamined"])
+    phantom, knee, unchanged = (deliver_scan(gateway) for _ in range(3))
+    upgrade_gateway(gateway, twinfer_binary)
+    store_scan(gateway, change_scan(phantom, QualityControlImage="YES"))
+    gateway.pacs.index.replace_instance(knee, change_scan(knee, BodyPartExamined="KNEE"))
+    wait_until(lambda: list_notes(gateway, phantom) and list_notes(gateway, knee), 120)
+    wait_for_further_rechecks(gateway, unchanged)
+    assert list_notes(gateway, unchanged) == []
+
+
+def test_lossy_copy_of_an_earlier_release_gets_its_report(earlier_gateway, twinfer_binary):
+    gateway, scan = earlier_gateway, create_patient_scan()
+    gateway.pacs.index.receives_sent_images = False
+    submit_scan(gateway, change_scan(scan, PixelData=create_scan().PixelData, LossyImageCompression="01"))
+    upgrade_gateway(gateway, twinfer_binary)
+    gateway.pacs.index.add_instances(scan)
+    gateway.pacs.wait_for_report(scan, 120)
+
+
+def test_undelivered_report_of_an_earlier_release_follows_another_placer_order(earlier_gateway, twinfer_binary):
+    gateway, scan = earlier_gateway, create_patient_scan(PlacerOrderNumberImagingServiceRequest="ORDER1")
+    gateway.pacs.index.receives_sent_images = False
+    submit_scan(gateway, scan)
+    first_id = find_request(gateway, scan)["request_id"]
+    upgrade_gateway(gateway, twinfer_binary)
+    submit_scan(gateway, scan)
+    assert find_request(gateway, scan)["request_id"] == first_id
+    submit_scan(gateway, change_scan(scan, PlacerOrderNumberImagingServiceRequest="ORDER2"))
+    assert find_request(gateway, scan)["request_id"] != first_id

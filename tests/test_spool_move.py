@@ -28,6 +28,7 @@ from spool_operations import (
 )
 from test_gateway_resends import change_scan, take_snapshot
 from test_spool_disk import run_unready_gateway
+from test_spool_restore import restore_spool
 
 BATCH_SIZE = 64
 
@@ -472,3 +473,31 @@ def test_moved_original_stays_earlier_than_its_corrected_copy(gateways):
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
     assert deliver_reports(moving, deferred_count=1, cause_pattern="exposure under another patient") == ["RIGHT"]
+
+
+class RevivedPatientError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=RevivedPatientError, reason="a selection applies only to its own spool")
+def test_erasure_after_a_move_covers_an_expired_request_of_an_earlier_backup(gateways):
+    moving, shared = gateways
+    moving.store_scans([create_scan(PatientID="ERASED")])
+    deliver_reports(moving)
+    moving.cluster.kill_node("gateway0")
+    backup_directory = shutil.copytree(moving.data_directory, moving.data_directory.with_name("backup"))
+    configuration = moving.config_file.read_text()
+    moving.config_file.write_text(f"result_retention_hours = 0.0001\n{configuration}")
+    moving.cluster.restart_node("gateway0")
+    wait_until(lambda: not moving.send_request("/v1/status").json["recent_requests"], 120)
+    moving.cluster.kill_node("gateway0")
+    moving.config_file.write_text(configuration)
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    selector = json.dumps({"patient_id": "ERASED"})
+    assert moving.send_request("/v1/requests/erase", selector).status == 200
+    moving.config_file.write_text(configuration)
+    restore_spool(moving, backup_directory)
+    if moving.send_request("/v1/requests/find", selector).json["request_count"] > 0:
+        raise RevivedPatientError

@@ -14,6 +14,7 @@ from harness.cluster import get_server_names
 from local_organisations import add_vendor
 from onnx import TensorProto, helper, numpy_helper
 from small_models import LOGIT_COUNT, compile_graph, compile_linear_model, write_scans
+from test_gateway_resends import take_snapshot
 
 NAME_CACHE_TIMEOUT_S = 2
 
@@ -173,6 +174,39 @@ def test_a_scan_of_an_outage_gets_the_version_that_the_gateway_has_missed(
         result = gateway.wait_for_result(confirmation["request_id"])
         expected_logits = json.loads(run_twinfer("reference", models[1], scan, "--json").stdout)["logits_fixed_point"]
         assert (result["model_version"], result["logits_fixed_point"]) == (version, expected_logits)
+
+
+class ReboundRequestError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=ReboundRequestError, reason="the request log has no version")
+def test_restored_request_keeps_the_version_that_a_client_has_seen(start_cluster, models, scan):
+    with start_cluster(dealers=2, gateways=1, round_trip_ms=0) as cluster:
+        gateway = Gateway(cluster)
+        former_version = publish_version(cluster, models[0])
+        assert gateway.send_request("/v1/models/chest/infer", scan.read_bytes()).json["model_version"] == former_version
+        cluster.stop_nodes([*get_server_names(0), *cluster.get_dealer_names()], signal.SIGKILL)
+
+        def submit_unbound_scan():
+            time.sleep(NAME_CACHE_TIMEOUT_S)
+            confirmation = gateway.submit_scan(scan).json
+            return confirmation["model_version"] is None and confirmation["request_id"]
+
+        request_id = wait_until(submit_unbound_scan, 120)
+        cluster.kill_node("gateway0")
+        cluster.database_url = None
+        restore_snapshot = take_snapshot(gateway)
+        cluster.restart_nodes([*get_server_names(0), "gateway0"])
+        wait_until(lambda: gateway.send_request(f"/v1/requests/{request_id}").json["model_version"] == former_version, 120)
+        cluster.kill_node("gateway0")
+        version = publish_version(cluster, models[1])
+        restore_snapshot(includes_watermark=False)
+        cluster.restart_nodes([*cluster.get_dealer_names(), "gateway0"])
+        result = gateway.wait_for_result(request_id)
+    if result["model_version"] == version:
+        raise ReboundRequestError
+    assert result["model_version"] == former_version
 
 
 def test_a_restarted_gateway_keeps_the_new_owner(start_cluster, models, scan):

@@ -48,7 +48,11 @@ std::optional<ImageVerdict> compare_file(const RetrievedImage& file, const Reche
                                          const wire::ImageIdentifiers& image,
                                          const imaging::ApprovedViews& approved_views) {
   const wire::ImageIdentifiers retrieved = get_image_identifiers(file.attributes);
-  if (!retrieved.is_lossy() && !image.is_lossy() && !file.input_checksum.empty() &&
+  // Release 0.3.0 did not store whether an image was lossy, so only another version of it explains other pixels.
+  const wire::SpooledRequest& stored = request.stored;
+  const bool is_comparable = !stored.origin().identifiers().content_tags().empty() || stored.is_image_outdated() ||
+                             !stored.superseding_id().empty() || !stored.superseded_ids().empty();
+  if (is_comparable && !retrieved.is_lossy() && !image.is_lossy() && !file.input_checksum.empty() &&
       !request.stored.input_checksum().empty() && file.input_checksum != request.stored.input_checksum()) {
     return ImageVerdict{.state = ImageState::kConflicting,
                         .cause = "the PACS has the image with other pixels",

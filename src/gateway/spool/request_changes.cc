@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/core/resend_identity.h"
 #include "gateway/core/site_findings.h"
+#include "gateway/rendering/instance_header.h"
 #include "gateway/rendering/report.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/rejection_notes.h"
@@ -413,6 +415,14 @@ Decision reconcile_rows(Transaction& transaction, const Event& event, std::span<
     if (submitted != nullptr && row.stored && row.stored->preview_digest().empty() &&
         row.stored->preview_sample_digest().empty()) {
       row.stored->set_preview_digest(compute_preview_digest(load_preview(transaction, row)));
+    }
+    // Likewise, formats 3 to 5 have the order only in the delivery context.
+    if (submitted != nullptr && row.stored && !row.stored->has_order_digest() && row.delivery_context) {
+      if (const Result<imaging::DicomAttributes> source = decode_delivery_context(*row.delivery_context);
+          source.is_ok()) {
+        row.stored->set_order_digest(
+            compute_resend_key(Interface::kDicom, "", get_resend_identity(*source)).order_digest);
+      }
     }
     records.push_back(convert_to_record(transaction, row));
   }
