@@ -8,9 +8,9 @@ from harness import pacs_index
 from harness.cluster import Cluster
 from harness.programs import Program
 from hl7_receiver import Hl7Receiver, get_field, is_retraction
-from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
+from mock_pacs import create_scan, start_reporting_gateway
 from small_models import compile_linear_model
-from spool_operations import end_restore, restart_with_library, run_spool_command, set_database_url, store_scan
+from spool_operations import end_restore, run_spool_command, set_database_url, store_scan
 from test_gateway_corrections import create_note
 from test_gateway_resends import change_scan
 from test_report_rechecks import (
@@ -88,11 +88,6 @@ def acknowledge_alert(gateway):
     assert gateway.send_request(f"/v1/reports/{alert['request_id']}/acknowledge", b"").status == 200
 
 
-def restart_with_clock_offset(gateway, monkeypatch, offset_s):
-    monkeypatch.setenv("WALL_CLOCK_OFFSET_S", str(offset_s))
-    restart_with_library(gateway, "process_fault_shim")
-
-
 @pytest.mark.parametrize(
     ("keyword", "field", "values"),
     [("AccessionNumber", ("OBR", 18), ["ACC1", "ACC2"]), ("PatientName", ("PID", 5), ["Alder^Ann", "Elm^Ann"])],
@@ -126,26 +121,6 @@ def test_repeated_original_does_not_return_the_result_to_its_former_placer_order
     wait_for_cause_or_delivery(gateway, scan, "another order number")
     assert list_results(receiver, scan, "OBR", 2) == ["ORDER1", "ORDER2"]
     assert "ORDER2" not in [get_field(message, "OBR", 2) for message in receiver.find_retractions(scan)]
-
-
-def test_pixels_that_only_the_pacs_replaces_retract_the_result(gateway, receiver, monkeypatch):
-    pacs = gateway.pacs
-    pacs.allow_retrieval()
-    replaced_scan, kept_scan = deliver_scan(gateway), deliver_scan(gateway)
-    pacs.index.replace_instance(replaced_scan, change_scan(replaced_scan, PixelData=create_scan().PixelData))
-    pacs.retrieval_status = OUT_OF_RESOURCES
-    assert pacs.retrievals == []
-    restart_with_clock_offset(gateway, monkeypatch, 1860)
-    wait_until(lambda: len(pacs.retrievals) >= 4, 120)
-    assert list_alerts(gateway) == []
-    pacs.retrieval_status = SUCCESS
-    wait_until(lambda: receiver.find_retractions(replaced_scan) and list_notes(gateway, replaced_scan), 120)
-    retrieval_count = len(pacs.retrievals)
-    wait_until(
-        lambda: [item.SOPInstanceUID for item in pacs.retrievals[retrieval_count:]].count(kept_scan.SOPInstanceUID) > 1,
-        120,
-    )
-    assert (receiver.find_retractions(kept_scan), list_notes(gateway, kept_scan)) == ([], [])
 
 
 @pytest.mark.parametrize("patient_id", ["", "OTHER"])
@@ -201,6 +176,24 @@ def test_report_of_a_lost_request_is_alerted_with_its_wrong_repetition(gateway):
     assert list_alerts(gateway) == []
     gateway.pacs.index.remove_instances(scan)
     wait_until(lambda: lost_report.SOPInstanceUID in str(list_alerts(gateway)), 120)
+
+
+class UncheckedReportError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=UncheckedReportError, reason="no request of the spool is wrong")
+def test_report_of_a_lost_request_is_alerted_if_only_its_correction_is_sent_again(gateway):
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    scan = deliver_scan(gateway)
+    restore_spool(gateway, backup_directory)
+    submit_scan(gateway, correction := change_scan(scan, PixelData=create_scan().PixelData))
+    end_restore(gateway, replay_count=1)
+    wait_for_delivery(gateway, correction)
+    wait_for_further_rechecks(gateway, correction)
+    if not list_alerts(gateway) and not list_notes(gateway, scan):
+        raise UncheckedReportError
 
 
 def test_moved_backup_retracts_a_message_whose_transmission_it_has_lost(

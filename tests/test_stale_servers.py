@@ -198,11 +198,14 @@ def test_restored_request_keeps_the_version_that_a_client_has_seen(start_cluster
         cluster.database_url = None
         restore_snapshot = take_snapshot(gateway)
         cluster.restart_nodes([*get_server_names(0), "gateway0"])
-        wait_until(lambda: gateway.send_request(f"/v1/requests/{request_id}").json["model_version"] == former_version, 120)
+        wait_until(
+            lambda: gateway.send_request(f"/v1/requests/{request_id}").json["model_version"] == former_version, 120
+        )
         cluster.kill_node("gateway0")
+        cluster.restart_nodes(cluster.get_dealer_names())
         version = publish_version(cluster, models[1])
         restore_snapshot(includes_watermark=False)
-        cluster.restart_nodes([*cluster.get_dealer_names(), "gateway0"])
+        cluster.restart_node("gateway0")
         result = gateway.wait_for_result(request_id)
     if result["model_version"] == version:
         raise ReboundRequestError

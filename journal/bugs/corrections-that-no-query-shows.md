@@ -13,7 +13,7 @@
 | A report waited for ever for a misread ID, an ID with `?`, or beside an anonymised copy with retained UIDs | The image, if the answer may be a misreading or has several patients | `test_patient_id_that_the_pacs_misreads_gets_its_report`, `test_anonymized_copy_with_retained_uids_stops_no_report` |
 
 **What stays open.** A correction that the gateway never receives, and that changes no attribute that the PACS returns, and all of this without C-GET.
-`test_pixels_that_only_the_pacs_replaces_without_another_attribute_get_no_report` is the expected failure. The rechecks [now compare the pixels](replaced-pixels.md).
+`test_pixels_that_only_the_pacs_replaces_without_another_attribute_get_no_report` is the expected failure. A comparison in the rechecks [was tried and undone](replaced-pixels.md).
 
 **Replaced tests.** Two cases with the kind `rejection_note` expected that Orthanc's note has no effect. They now expect no report, and a retraction. The snapshot
 test has two new cases with C-GET, and keeps those without as expected failures. The test of erased values counts one more row, that of the exposure's index.

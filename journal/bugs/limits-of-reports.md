@@ -11,4 +11,4 @@ A review of the documented limits (a model) listed these. In each, two histories
 | A receiver that resets an empty priority | One that keeps it | The gateway knows neither the order's priority nor the results of another spool, so any value that it states [can lower a STAT](../study-priority.md). Omitting the message would withhold a result |
 | A message of 0.3.0 | Any order numbers | That release erased them at the delivery, and the PACS's image is the corrected one by then |
 
-Pixels that only the PACS replaces [get their report, which a later recheck retracts](replaced-pixels.md).
+Pixels that only the PACS replaces are no such limit, and [stay open](replaced-pixels.md).

@@ -10,6 +10,8 @@
 lacks. It gets no note, since it may be another image's, and C-FIND does not show a report's image.
 
 **Left.** If the image is not sent again as it was scored, no request is wrong, and the lost one's report stays unchecked. The request log has no UIDs, since it is not encrypted, and no erasure reaches it.
+An independent check of a record (a model) met that in 2 of 3 restores. An alert for every unknown report would hit each repeated image, and telling them apart needs a retrieval of the report,
+which was not tried. `test_report_of_a_lost_request_is_alerted_if_only_its_correction_is_sent_again` is the expected failure.
 
 **Cost.** One query and two reads per recheck of a wrong result.
 

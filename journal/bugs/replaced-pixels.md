@@ -1,4 +1,4 @@
-# A result stayed after only the PACS had replaced the image's pixels
+# A result stays after only the PACS has replaced the image's pixels
 
 **Found by** a review of the documented limits (a model).
 
@@ -10,13 +10,12 @@
 both, and the same answer to every C-FIND. So until it retrieves the image it acts alike in both, and in the uncorrected one it must send the report without a retrieval. One before each
 report would also [lower the rates](../image-evidence.md#cost), and put each STAT result behind the transfer and the decoding of a radiograph.
 
-**Fix of the rest.** The recheck after an hour, and each daily one, retrieves the image after its queries. Other lossless pixels mark the request as contradicted, and the ordinary recheck then
-retracts the result. A failed retrieval changes nothing, and the next day repeats it.
+**A later retraction was built, and undone** (256d4334). The recheck after an hour, and each daily one, retrieved the image, and retracted the result if the model's input differed. It skipped that
+while the schedule lagged, and passed its test. An independent tester of the change (a model) then showed that it retracted right STAT results (`saved_window_retracts_result`): a PACS that
+saves or adds a window changes the model's input, and one that does so on import lost every result. That is worse and more common than the bug.
 
-**Rejected.** A retrieval in the first recheck: it would follow each report of a backlog at once. A single later one: it misses each replacement after it.
+The spool has only the checksum of the input, which cannot tell the two changes apart. An alert or a new request in place of the retraction would likewise hit each result of such a PACS.
 
-**Cost.** At the default retention, up to 8 transfers and decodings per request, on the rechecks' one association and at the lowest priority. Each has a timeout of 4 s, and none starts while the
-schedule lags by over 10 s, so a large backfill or a slow PACS gets fewer comparisons, and no later queries than that. No real radiograph's transfer was timed. A PACS that changes a lossless
-file so that the model's input changes, as by another window, now causes a retraction, as it already did with a changed attribute.
+**What a fix needs.** A digest of the stored pixel values, before any window, from the decoder and in each request. It would cost up to 8 transfers per request at the default retention.
 
-**Tests.** `test_pixels_that_only_the_pacs_replaces_retract_the_result`. `test_pixels_that_only_the_pacs_replaces_without_another_attribute_get_no_report` remains the expected failure of the limit.
+**Test.** The expected failure `test_pixels_that_only_the_pacs_replaces_without_another_attribute_get_no_report`.

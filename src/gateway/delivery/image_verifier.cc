@@ -389,26 +389,6 @@ Result<RecheckVerdict> ImageVerifier::verify_sent_report(PacsClient& client, con
                       has_other_version && !request.stored.report_reference().empty());
 }
 
-Result<bool> ImageVerifier::detect_replaced_pixels(PacsClient& client, RecheckedRequest& request,
-                                                   std::chrono::seconds timeout) {
-  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
-  // A release before 0.4.0 stored neither the SOP class nor whether the image was lossy.
-  if (request.version == nullptr || image.is_lossy() || image.sop_class_uid().empty()) {
-    return false;
-  }
-  ImageRetriever retriever(client, service_, Priority::kBackfill, request.version.get(), image.sop_class_uid(),
-                           timeout);
-  const Result<std::vector<RetrievedImage>> files = retriever.retrieve_images(get_instance_uids(image));
-  const std::optional<ImageVerdict> conflict =
-      files.is_ok() ? compare_files(*files, request, image, config_.filter.approved_views) : std::nullopt;
-  if (!conflict || !conflict->has_other_pixels) {
-    return false;
-  }
-  TWINFER_RETURN_IF_ERROR(mark_contradicted(database_, request.id));
-  request.stored.set_is_contradicted(true);
-  return true;
-}
-
 Result<std::shared_ptr<const imaging::Preview>> ImageVerifier::retrieve_preview(PacsClient& client,
                                                                                 const RequestRecord& record,
                                                                                 const imaging::DicomAttributes& source,

@@ -32,9 +32,6 @@ class ImageVerifier {
   // With `searches_study`, the image may be in any series.
   Result<RecheckVerdict> verify_sent_report(PacsClient& client, const RecheckedRequest& request, bool searches_study,
                                             std::chrono::seconds timeout);
-  // Retrieves the image, and marks the request as contradicted if it has other pixels. Returns whether it has. No query
-  // shows such a change. A failed retrieval is no evidence, and no error.
-  Result<bool> detect_replaced_pixels(PacsClient& client, RecheckedRequest& request, std::chrono::seconds timeout);
   // Submits the PACS's file of the request's image, like a resend. Does nothing if the PACS allows no retrieval.
   Status resubmit_image(PacsClient& client, const RecheckedRequest& request, std::chrono::seconds timeout);
   // From the PACS's file of the image with `source`. Null unless it allows a retrieval, and has the scored pixels.

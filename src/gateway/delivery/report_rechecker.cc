@@ -25,20 +25,6 @@ constexpr Duration kCancellationTimeout = 1s;
 
 constexpr Duration kMaxAbsenceTolerance = 5min;
 
-// The routine rechecks also compare pixels, from the one after an hour on. They omit that while the schedule lags, and
-// end it well within kJobTimeout, so a slow PACS delays no query for long. See journal/bugs/replaced-pixels.md.
-constexpr Duration kMinPixelComparisonAge = 30min;
-constexpr Duration kMaxPixelComparisonLag = 10s;
-constexpr std::chrono::seconds kPixelComparisonTimeout = 4s;
-
-// Each recheck of a contradicted request, or of one with a successor, already retrieves its image.
-bool needs_pixel_comparison(const wire::SpooledRequest& stored, WallTime time) {
-  const WallTime end_time(WallTime::duration(std::max(stored.end_time_us(), stored.report_end_time_us())));
-  return time - end_time >= kMinPixelComparisonAge && !stored.report_reference().empty() &&
-         !stored.recheck().is_orphaned() && stored.recheck().error_message().empty() && !stored.is_contradicted() &&
-         stored.superseding_id().empty();
-}
-
 std::map<std::string, PacsAssociation> create_copy_associations(const DicomConfig& config,
                                                                 const TlsLayers& tls_layers) {
   ProposedClasses classes = {{}, {kReportClasses.begin(), kReportClasses.end()}};
@@ -230,13 +216,12 @@ Result<bool> ReportRechecker::run_batch() {
     const std::scoped_lock lock(mutex_);
     return !jobs_.empty();
   };
-  const bool may_compare_pixels = batch.is_routine && batch.lag <= kMaxPixelComparisonLag;
   Status status;
   size_t done_count = 0;
   while (status.is_ok() && done_count < batch.entries.size() && std::chrono::steady_clock::now() < deadline &&
          (done_count == 0 || !has_job())) {
     std::optional<RecheckedRequest>& request = batch.entries[done_count].request;
-    status = request ? recheck_with_related_requests(*request, may_compare_pixels) : Status();
+    status = request ? recheck_with_related_requests(*request) : Status();
     done_count += size_t(status.is_ok());
     // The request is now marked as unchecked, so the cursor passes it.
     if (status.is_ok() && request && !request->stored.recheck().error_message().empty()) {
@@ -248,14 +233,9 @@ Result<bool> ReportRechecker::run_batch() {
   return true;
 }
 
-Status ReportRechecker::recheck_with_related_requests(RecheckedRequest& request, bool may_compare_pixels) {
+Status ReportRechecker::recheck_with_related_requests(RecheckedRequest& request) {
   std::vector<std::string> ids;
   TWINFER_RETURN_IF_ERROR(recheck_request(request, /*is_erased=*/false, ids));
-  if (may_compare_pixels && needs_pixel_comparison(request.stored, database_.get_time())) {
-    TWINFER_ASSIGN_OR_RETURN(const bool is_replaced,
-                             verifier_.detect_replaced_pixels(*client_, request, kPixelComparisonTimeout));
-    TWINFER_RETURN_IF_ERROR(is_replaced ? recheck_request(request, /*is_erased=*/false, ids) : Status());
-  }
   if (needs_resubmission(request.stored)) {  // The alert stays until a later recheck finds the new request.
     if (const Status status = verifier_.resubmit_image(*client_, request, kRecheckResponseTimeout); !status.is_ok()) {
       spdlog::warn("cannot submit the image of request {} again: {}", request.id.to_hex(), status.get_error().message);

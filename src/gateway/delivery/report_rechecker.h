@@ -56,7 +56,7 @@ class ReportRechecker {
   // `is_erased`: no later recheck follows, so an absent image is final.
   Status recheck_request(RecheckedRequest& request, bool is_erased, std::vector<std::string>& related_ids);
   // Also rechecks the request's predecessors and the copies of its exposure, whose states follow from its own.
-  Status recheck_with_related_requests(RecheckedRequest& request, bool may_compare_pixels);
+  Status recheck_with_related_requests(RecheckedRequest& request);
   Status open_client();
   void close_client();
 

@@ -154,7 +154,6 @@ Result<RecheckBatch> RecheckSchedule::claim_batch() {
         batch.lag = std::max<Duration>(batch.lag, std::chrono::microseconds(lag_us));
         if (is_selected && lag_us >= 0) {
           batch.entries.push_back({std::move(next_cursor)});
-          batch.is_routine = pass.kind == PassKind::kAge || pass.kind == PassKind::kAllRequests;
           batch.pass_index = index;
         }
       }

@@ -20,7 +20,6 @@ struct RecheckBatch {
 
   std::vector<Entry> entries;  // Empty if nothing is due, or if another gateway has the lease.
   Duration lag{};              // Since the earliest recheck of any pass was due.
-  bool is_routine = false;     // Its pass covers every request, and not only those with a mark or a report.
   size_t pass_index = 0;
   wire::RecheckSchedule::Cursor start_cursor;
 };
