@@ -345,19 +345,19 @@ def test_softmax_mask_beside_a_heat_map_has_a_background_or_its_labels(compile_m
     assert list(compute_result()["masks"]) == ["lesion", "background"]
 
 
-@pytest.mark.parametrize("form", ["kept_class", "moved_class", "complement"])
+@pytest.mark.parametrize("form", ["kept_class", "moved_class", "complement", "upper_limit"])
 def test_only_class_zero_is_the_background(form, compile_model, compute_result, tmp_path):
     builder = GraphBuilder()
     mask = builder.add_node("Softmax", add_coarse_logits(builder, channel_count=3)[0], axis=1)
     scales = builder.add_constant([1, 1, 2, 2])
-    if form == "complement":
+    if form in ("complement", "upper_limit"):
         mask = builder.add_node("Resize", mask, "", scales, mode="linear")
-        mask = builder.add_node("Sub", builder.add_constant(1), mask)
+        mask = builder.add_node("Sub" if form == "complement" else "Min", builder.add_constant(1), mask)
     else:
         indices = builder.add_integers([0, 2, 1] if form == "kept_class" else [1, 2, 0])
         mask = builder.add_node("Resize", builder.add_node("Gather", mask, indices, axis=1), "", scales)
     compile_model(builder.save_model(tmp_path / "model.onnx", mask), activation=None)
-    first_label = "background" if form == "kept_class" else f"{mask}_0"
+    first_label = "background" if form in ("kept_class", "upper_limit") else f"{mask}_0"
     assert list(compute_result()["masks"]) == [first_label, f"{mask}_1", f"{mask}_2"]
 
 

@@ -14,5 +14,6 @@
 
 An independent tester of the clients (a model) saw that a Gather after the Softmax gave class 1 that name, so the overlay did not tint a finding. So did `1 - p` on shares. The name followed the channel, and not the class.
 Such a mask now has no `background` unless `--labels` names one, as was already so for a selection on shares. Following class 0 instead would hide a finding if the vendor reorders the classes to put the background first.
+The first version took any negation for a complement, so another tester (a model) lost the name behind `Min(p, 1)`, which negates twice. Each node now carries the sign.
 
 **Test.** `test_only_class_zero_is_the_background`.

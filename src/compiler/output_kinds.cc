@@ -85,7 +85,7 @@ void classify_outputs(Graph& graph) {
     const bool is_non_negative = minima.minCoeff() >= -kMaxProbabilityExcess;
     const bool is_unit_interval = is_non_negative && maxima.maxCoeff() <= 1 + kMaxProbabilityExcess;
     output.is_activated_by_servers = is_unit_interval && (range->follows_function || has_only_maps);
-    output.has_exclusive_classes = range->has_softmax_classes && minima.size() > 1;
+    output.has_exclusive_classes = range->class_sign > 0 && minima.size() > 1;
     // With a Sigmoid, every cell of such a map would belong to its mask.
     if (output.is_activated_by_servers ||
         (graph.is_map(output) && (is_unit_interval || (is_non_negative && range->follows_function)))) {

@@ -33,7 +33,7 @@ class RangeFinder {
         forms_[index] = std::move(form);
       }
       range->follows_function = range->follows_function || is_hard_sigmoid(node);
-      range->has_softmax_classes = node.is_softmax_part || keeps_softmax_classes(node);
+      range->class_sign = node.is_softmax_part ? 1 : find_class_sign(node);
       ranges_[index] = std::move(range);
     }
     return std::move(ranges_);
@@ -45,13 +45,20 @@ class RangeFinder {
                                               : node.kind != NodeKind::kMaxPool && graph_.reads_padding(node);
   }
 
-  bool keeps_softmax_classes(const GraphNode& node) const {
+  // See ValueRange::class_sign. An upper limit negates twice.
+  int find_class_sign(const GraphNode& node) const {
     const bool mixes_channels = node.kind == NodeKind::kConvolution && node.group_count != node.shape.channel_count;
-    const bool is_complement = (node.weights.array() < 0).any();
-    return !mixes_channels && !is_complement && std::ranges::all_of(node.inputs, [&](NodeIndex input) {
+    const auto get_input_sign = [&](NodeIndex input) {
       const std::optional<ValueRange>& range = ranges_[input];
-      return range && range->has_softmax_classes && graph_.nodes[input].shape.channel_count == node.shape.channel_count;
-    });
+      return range && graph_.nodes[input].shape.channel_count == node.shape.channel_count ? range->class_sign : 0;
+    };
+    const int sign = get_input_sign(node.inputs[0]);
+    if (mixes_channels ||
+        std::cmp_not_equal(std::ranges::count(node.inputs, sign, get_input_sign), node.inputs.size())) {
+      return 0;
+    }
+    const Eigen::Index negated_count = (node.weights.colwise().sum().array() < 0).count();
+    return negated_count == 0 ? sign : negated_count == node.weights.cols() ? -sign : 0;
   }
 
   // Clip(alpha * x + 0.5, 0, 1), as one operator or spelled out, or the relu6(x + 3) of Keras's hard_sigmoid.

@@ -9,8 +9,8 @@ struct ValueRange {
   ChannelIntervals intervals;
   // Every path from the input ends in a saturating function, such as a Sigmoid or a Softmax, and not in a mere clip.
   bool follows_function = false;
-  // The channels are the classes of one Softmax or of several, in their order.
-  bool has_softmax_classes = false;
+  // 1 if the channels are the classes of one Softmax or of several, in their order, -1 if they fall with those, or 0.
+  int class_sign = 0;
 };
 
 // Indexed by node. Absent for a node without bounds.
