@@ -14,7 +14,6 @@ The rules and the 81 planters were moved by a script, which only turned methods 
 | A pending or failed request may have a null version, if a fault may have cut its gateway from all servers at its acceptance. Its version must then have been active between its submission and the first answer with a version. Two new planters | Late binding is newer than the testers' checker, which reported each null as a change of version. Any other request keeps the former interval, which ends at its acceptance |
 | A cancelled request may be pending again, if a client saw it succeed before the cancellation and a restore has undone that success | The manual keeps that outcome, by evaluating it again. Seed 331 reported it. Its reports must still stay cancelled |
 | A V2 request that "had failed before a restore" may have reached its timeout of 20 s | The rule knew only `live_timeout_s`. In seed 337, the client had seen that timeout |
-| A message may state the priority of an uncorrected result of its order that the receiver has not stored, if a fault of a gateway or its database lies between that result and the message. One new planter | [No gateway can tell](bugs/lost-acknowledgement-omits-stat.md) a crash before the write from one after the acknowledgement, and the lower bound demands the priority after the second. The manual says when a message must state `S`, and excludes neither |
 | A document without Algorithm Version has the version null | The failure report of a request without a version names none. It must still equal the request's |
 | A successful answer without `is_out_of_range` is a violation | It was not compared with the reference |
 | A failed drain and a slow one have separate titles | Only the second is a time target |
@@ -24,6 +23,36 @@ The rules and the 81 planters were moved by a script, which only turned methods 
 
 The driver keeps its own processes, since it needs their exit codes, and its own PACS and HL7 receiver, whose sockets it cuts and filters.
 The testers' scenarios of upgrades and moves were not taken over.
+
+## Independent review
+
+A model that wrote none of the product judged these rules by the promises and the manual.
+
+**A priority without a stored outcome (6d54b1d4).** The old rule was wrong: it allowed `S` only after a message that the receiver had stored. The
+[proof](bugs/lost-acknowledgement-omits-stat.md) is sound for the manual, which demands `S` after an acknowledgement: a crash directly after that leaves the same spool, and no
+`deliver_report` entry, as a crash before the write. The commit's claim that the checker's own two bounds conflict is too strong, since its lower bound needs that entry beside a fault.
+The new rule was too wide, because any gateway's fault after the result sufficed. The fault must now concern the request's own spool, follow a query that has confirmed the image,
+and begin before the report has been stopped for longer than a transmission lasts. The commit's null version is right, but crashed the checker for a lost request without a version.
+
+| Suspected gap | Verdict | Rule | Planters |
+|---|---|---|---|
+| The rechecks and retractions skip lost requests | Right. 0.3.0 stated that limit, but the manual no longer does | A lost request's wrong report or message needs a note, a later message for its image and order, or an alert for its study and model. Separate titles say whether the replay has repeated it | `exclude_image_of_lost_request` |
+| A recheck's resubmission has no submission | Right. The manual describes it | A retrieval is its source, if the access log names the PACS as the sender, and an earlier result of that image may have been wrong. All other rules apply to it | `resubmit_right_image` |
+| A store that was answered `A700` has an unknown request | Right, if a restore has lost it before any search. Other models may have accepted the image | It needs a `submit` entry during a store of that image in the lost interval. Its documents are compared with the reference | `add_undescribed_request_without_restore` |
+| A refused correction retracts the former order | The product is right: the gateway has got the correction, and the PACS confirms its order | The retraction needs a successor, or a refused or lost store with the PACS's new order. Before, any restore sufficed. A message for another order than the PACS's may have an alert, if it has no successor | `retract_merged_order`, `add_alert` |
+| A held report's result is retracted after a restore | The rule was wrong. It took a hold as final, but a release ends it, and the manual then demands the retraction. No promise forbids it | A report must have been undelivered in the backup. One that was superseded, withdrawn, cancelled or dropped before is still a violation | `retract_message_that_ended_before_backup` |
+| Found in this review: a crash between a start's commit and its access entry | The later retraction is right, by the proof above | The same fault as for a priority excuses the missing entry | `remove_transmissions` |
+
+The [proof for held reports](bugs/unsent-result-is-retracted.md) holds only for what the manual says survives a restore. A synced record of each release would avoid that retraction,
+so it is rightly a known issue, and not a limit.
+
+These stay violations:
+
+- A retraction that follows a correction's message whose answer was lost, although that message is retracted next. The manual says "never".
+- A lost request's wrong result, if the replay has only the corrected image. The guide allows that replay, and the driver keeps it.
+- Attempts that `usage` lacks after a pair has lost both disks.
+
+The rule for lost requests accepts an alert that does not name the report, and skips a story with an erasure. No rule demands the retraction after a refused correction.
 
 ## What only the earlier check has
 
@@ -79,8 +108,8 @@ the overlay endpoint, a flood, a poll at every gateway, and a resend of every sc
 ## The test in CI
 
 `tests/test_record_check.py` runs seed 2 for 25 s, on SQLite with dealers, and plants the violations of 38 titles whose planters need no particular interleaving.
-It applies every rule except ten time targets, which it lists. One rule with a [limit](bugs/late-retraction.md) is in a separate
-expected failure. That is not strict, because no run of this seed has met it yet, and it would also accept another cause of that violation.
+It applies every rule except ten time targets, which it lists. The rule of a late retraction is in a separate expected failure. That is not strict, because only
+some interleavings show it, and it would also accept another cause of that violation.
 
 Its faults are kills, pauses and drains of single nodes, a cut within a pair, and a PACS or HL7 receiver that is down or aborts. The first candidate drew from all faults, and
 failed in 2 of 3 runs: a pair that loses both disks at once loses its last second of attempt counts. That rule is unchanged, and the benchmark reports it.

@@ -17,6 +17,7 @@ from harness.record.rules.direct_clients import check_direct_clients
 from harness.record.rules.documents import check_documents
 from harness.record.rules.latencies import check_latencies, check_report_delays
 from harness.record.rules.logs import check_access_log
+from harness.record.rules.lost_results import check_lost_results
 from harness.record.rules.outcomes import check_losses, check_outcomes
 from harness.record.rules.priorities import check_priorities
 from harness.record.rules.processes import check_processes
@@ -41,6 +42,7 @@ RULES = (
     check_stores,
     check_races,
     check_rechecks,
+    check_lost_results,
     check_commands,
     check_documents,
     check_deliveries,

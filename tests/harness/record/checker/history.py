@@ -7,9 +7,10 @@ from typing import Any
 
 from harness.json_lines import Json
 from harness.record.checker.expectations import derive_uid, is_eligible
-from harness.record.checker.limits import CLOCK_TOLERANCE_S, INFINITY
+from harness.record.checker.limits import CLOCK_TOLERANCE_S, INFINITY, STALL_LIMIT_S
 from harness.record.checker.loading import RESULT_KEYS, parse_time
 from harness.record.deployment.clients import RETRY_STATUSES
+from harness.record.deployment.scan_files import get_story_number
 
 
 class Request(dict[str, Any]):
@@ -17,6 +18,12 @@ class Request(dict[str, Any]):
 
     __eq__ = object.__eq__
     __hash__ = object.__hash__  # type: ignore[assignment]
+
+
+def may_take_effect(submission: Json, time_s: float) -> bool:
+    """Without an answer, or with a temporary refusal, a submission may take effect later."""
+    end_s = INFINITY if submission["status"] in RETRY_STATUSES else submission["time_s"] + CLOCK_TOLERANCE_S
+    return bool(submission["start_s"] - CLOCK_TOLERANCE_S <= time_s <= end_s)
 
 
 class History:
@@ -41,6 +48,16 @@ class History:
                 self.access[request_id, entry["action"]].append(entry)
         for event in self.events["index"]:
             self.indexes[event["study"]].append(event)
+        self.image_queries: dict[str, list[Json]] = defaultdict(list)
+        for query in self.events["query"]:
+            self.image_queries[query["keys"].get("uid")].append(query)
+        self.alert_ids = {
+            item["request_id"]
+            for event in self.events["page"]
+            if event["path"] == "/v1/reports/misfiled"
+            for response in event["responses"].values()
+            for item in response["body"]["reports"]
+        }
         for name in ("list_operations", "list_stops", "get_erasure_start_s"):
             setattr(self, name, functools.cache(getattr(self, name)))
         self.collect_requests()
@@ -112,12 +129,14 @@ class History:
                             value for key, value in view.get("stages_s", {}).items() if key not in ("intake", "report")
                         ),
                     )
-        by_overlay_uid = {derive_uid("overlay instance", request_id): request_id for request_id in self.requests}
+        self.collect_undescribed_requests()
+        requests = self.requests | self.undescribed_requests
+        by_overlay_uid = {derive_uid("overlay instance", request_id): request_id for request_id in requests}
         for document in self.events["document"]:
             document["request_id"] = document.get("request_id") or by_overlay_uid.get(document["uid"])
             self.documents[document["study"]].append(document)
-            if document["request_id"] in self.requests:
-                (request := self.requests[document["request_id"]])["documents"].append(document)
+            if document["request_id"] in requests:
+                (request := requests[document["request_id"]])["documents"].append(document)
                 if "status" not in request:  # It may have been bound and erased after its last description.
                     request["version"] = request["version"] or document.get("version")
         self.story_requests = defaultdict(list)
@@ -147,20 +166,64 @@ class History:
                     == tuple(request.get(key) for key in ("sop_instance_uid", "patient_id", "accession_number"))
                 )
             ]
-            # Without an answer, or with a temporary refusal, a submission may take effect later.
-            request["sources"] = [
-                item
-                for item in submissions
-                if item["start_s"] - CLOCK_TOLERANCE_S
-                <= request["accepted_s"]
-                <= (INFINITY if item["status"] in RETRY_STATUSES else item["time_s"] + CLOCK_TOLERANCE_S)
-            ]
+            request["sources"] = [item for item in submissions if may_take_effect(item, request["accepted_s"])]
+            request["sources"] += self.list_resubmissions(request)
             request["seeds"] = {(item.get("scan") or item["image"])["pixel_seed"] for item in request["sources"]}
             for _, view in request["views"]:
                 if "is_out_of_range" in view:
                     request["seeds"] = {
                         seed for seed in request["seeds"] if self.is_exact(view, request["version"], seed)
                     } or request["seeds"]
+
+    def collect_undescribed_requests(self) -> None:
+        """Collects the DICOM requests with a document that a restore has lost before a client got their description."""
+        self.undescribed_requests: dict[str, Request] = {}
+        for document in self.events["document"]:
+            request_id, story = document.get("request_id", ""), get_story_number(document["study"])
+            if request_id in self.requests or not (entries := self.access[request_id, "submit"]):
+                continue
+            images = [
+                item["image"]
+                for item in self.stories[story]
+                if item["operation"] == "store"
+                and is_eligible(item["image"])
+                and (item["image"]["uid"], item["image"]["patient"]) == (document["source_uid"], document["patient"])
+                and may_take_effect(item, entries[0]["time_s"])
+            ]
+            if images and self.is_restored(story, entries[0]["time_s"]):
+                self.undescribed_requests[request_id] = Request(
+                    id=request_id,
+                    story=story,
+                    model=document["model"],
+                    version=document["version"],
+                    accepted_s=entries[0]["time_s"],
+                    patient_id=images[-1]["patient"],
+                    accession_number=images[-1]["accession"],
+                    sop_instance_uid=images[-1]["uid"],
+                    seeds={image["pixel_seed"] for image in images},
+                    is_lost=True,
+                    documents=[],
+                )
+
+    def list_resubmissions(self, request: Request) -> list[Json]:
+        """If the access log names the PACS as the request's sender, returns each retrieval of its image as a source."""
+        entries = [entry for entry in self.access[request["id"], "submit"] if entry["client"].lower() == "pacs"]
+        if not entries or entries[0]["outcome"] == "duplicate":
+            return []
+        sources = []
+        for event in self.events["retrieval"]:
+            if event["keys"].get("uid") != request["sop_instance_uid"] or not event["image_count"]:
+                continue
+            indexes = [item for item in self.indexes[event["keys"]["study"]] if item["time_s"] <= event["time_s"]]
+            image = indexes[-1]["images"][request["sop_instance_uid"]]
+            if (
+                -CLOCK_TOLERANCE_S < request["accepted_s"] - event["time_s"] < STALL_LIMIT_S
+                and is_eligible(image)
+                and (image["patient"], image["accession"]) == (request["patient_id"], request["accession_number"])
+            ):
+                fields = {"gateway": entries[0]["gateway"], "start_s": event["time_s"], "status": None, "image": image}
+                sources.append(event | fields | {"operation": "resubmission"})
+        return sources
 
     def is_exact(self, result: Json, version: str, seed: int) -> bool:
         expected = self.references.get(version, {}).get(seed)

@@ -1,5 +1,6 @@
 """Plants violations in the contents and the delivery of documents."""
 
+from harness.json_lines import Json
 from harness.record.checker.history import History
 from harness.record.planters.registry import find_document, find_view, is_plain_study, register_planter
 
@@ -99,9 +100,7 @@ def omit_viewer_notes(history: History) -> None:
 
 @register_planter("a right report is retracted")
 def add_note(history: History) -> None:
-    report = find_document(
-        history, "report", lambda item: len(history.indexes[item["study"]]) == 1 and is_plain_study(history, item)
-    )
+    report = find_plain_report(history)
     history.record["peers"].append(
         report | {"type": "note", "uid": "2.25.1", "listed_uids": [report["uid"]], "time_s": report["time_s"] + 1}
     )
@@ -113,3 +112,38 @@ def remove_alerts(history: History) -> None:
         "responses"
     ].values():
         response["body"]["reports"] = []
+
+
+def find_plain_report(history: History) -> Json:
+    return find_document(
+        history, "report", lambda item: len(history.indexes[item["study"]]) == 1 and is_plain_study(history, item)
+    )
+
+
+@register_planter("a right report has an alert")
+def add_alert(history: History) -> None:
+    page = next(event for event in history.events["page"] if event["path"] == "/v1/reports/misfiled")
+    page["responses"]["gateway0"]["body"]["reports"].append({"request_id": find_plain_report(history)["request_id"]})
+
+
+@register_planter("a document has an unknown request")
+def add_undescribed_request_without_restore(history: History) -> None:
+    report = find_plain_report(history)
+    entry = next(iter(history.access[report["request_id"], "submit"]))
+    history.record["access"].append(entry | {"request_ids": ["0" * 32]})
+    history.record["peers"].append(report | {"request_id": "0" * 32})
+
+
+@register_planter("a request has no submission")
+def resubmit_right_image(history: History) -> None:
+    report = find_plain_report(history)
+    request = history.requests[report["request_id"]]
+    for source in request["sources"]:
+        source["start_s"] = request["accepted_s"] + 1
+    for entry in history.access[request["id"], "submit"]:
+        entry["client"] = "PACS"
+    history.indexes[report["study"]][0]["time_s"] = request["accepted_s"] - 2
+    keys = {"study": report["study"], "uid": report["source_uid"]}
+    history.record["peers"].append(
+        {"kind": "retrieval", "keys": keys, "image_count": 1, "time_s": request["accepted_s"] - 1}
+    )

@@ -3,7 +3,6 @@
 from harness.json_lines import Json
 from harness.record.checker.history import History
 from harness.record.planters.registry import find_document, is_plain_study, register_planter
-from harness.record.rules.priorities import COMMIT_FAULT_PATTERN
 
 
 def set_priority(message: Json, code: str) -> None:
@@ -90,25 +89,34 @@ def repeat_corrected_priority(history: History) -> None:
     )
 
 
-@register_planter("a message states a priority that no uncorrected result has")
-def repeat_refused_priority(history: History) -> None:
-    """No fault can have lost the outcome of the STAT message that the receiver now has not stored."""
+def refuse_repeated_priority(history: History) -> Json:
+    """Removes all faults, and returns a message whose `S` repeats results that the receiver now has refused."""
     repetition = find_document(
         history,
         "message",
-        lambda item: (
-            item["priority"] == "S"
-            and item["model"] == "lung"
-            and is_plain_study(history, item)
-            and not history.list_faults(
-                history.stories[history.requests[item["request_id"]]["story"]][0]["start_s"],
-                item["time_s"],
-                COMMIT_FAULT_PATTERN,
-            )
-        ),
+        lambda item: item["priority"] == "S" and item["model"] == "lung" and is_plain_study(history, item),
     )
     for document in history.documents[repetition["study"]]:
         document["is_stored"] &= document["type"] != "message" or document["model"] != "chest"
+    history.record["events"] = [event for event in history.record["events"] if event["kind"] != "fault"]
+    return repetition
+
+
+@register_planter("a message states a priority that no uncorrected result has")
+def repeat_refused_priority(history: History) -> None:
+    refuse_repeated_priority(history)
+
+
+@register_planter("a message states a priority that no uncorrected result has")
+def repeat_refused_priority_beside_other_spool(history: History) -> None:
+    """The crash of a gateway with another spool loses no outcome."""
+    if history.options["spool"] != "sqlite":
+        raise StopIteration
+    repetition = refuse_repeated_priority(history)
+    own_gateway = history.stories[history.requests[repetition["request_id"]]["story"]][0]["gateway"]
+    times_s = dict.fromkeys(("start_s", "effect_s", "release_s", "time_s"), repetition["arrival_s"] - 0.001)
+    targets = sorted(history.options["hospitals"].keys() - {own_gateway})
+    history.record["events"].append({"kind": "fault", "fault": "kill_gateway", "targets": targets} | times_s)
 
 
 @register_planter("two messages of a study are unacknowledged at once")

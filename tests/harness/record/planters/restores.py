@@ -81,3 +81,21 @@ def list_erased_request(history: History) -> None:
     find_exchange(
         history, "final_poll", lambda item: item["polled_id"] == erasure["body"]["requests"][0]["request_id"]
     )["status"] = 410
+
+
+@register_planter("a lost request's wrong result gets no alert beside its repetition")
+def exclude_image_of_lost_request(history: History) -> None:
+    """The image of a lost request that the replay has repeated becomes ineligible, and no alert follows."""
+
+    def is_repeated(report: Json) -> bool:
+        request = history.requests[report["request_id"]]
+        stores = history.list_operations(request["story"], "store", "note", "erase")
+        return (
+            request["is_lost"]
+            and report["is_stored"]
+            and all(item.get("image") == stores[0]["image"] for item in stores)
+        )
+
+    index = history.indexes[find_document(history, "report", is_repeated)["study"]][-1]
+    images = {uid: image | {"view": "LL"} for uid, image in index["images"].items()}
+    history.record["peers"].append(index | {"images": images, "time_s": history.events["settled"][0]["time_s"]})

@@ -7,6 +7,7 @@ from harness.record.checker.expectations import LABELS
 from harness.record.checker.history import History
 from harness.record.checker.limits import INFINITY
 from harness.record.checker.pacs_states import is_finally_wrong, may_be_wrong
+from harness.record.checker.transmissions import get_delivery_end_s, may_be_interrupted
 from harness.record.planters.priorities import find_routine_study
 from harness.record.planters.registry import find_document, register_planter
 
@@ -73,6 +74,20 @@ def retract_merged_patient(history: History) -> None:
     )
 
 
+@register_planter("a right message is retracted")
+def retract_merged_order(history: History) -> None:
+    """Only the PACS has the other order, and the refused resend has the former one."""
+    message = find_routine_study(history)
+    index, time_s = history.indexes[message["study"]][-1], history.events["settled"][0]["time_s"]
+    images = {uid: image | {"accession": "ACCN0"} for uid, image in index["images"].items()}
+    history.record["peers"].append(index | {"images": images, "time_s": time_s})
+    for store in history.list_operations(history.requests[message["request_id"]]["story"], "store"):
+        history.record["events"].append(
+            store | {"status": "B006", "start_s": time_s, "time_s": time_s, "operation_number": -1}
+        )
+    add_retraction(history, message, time_s + 1)
+
+
 @register_planter("a retraction follows its correction's message")
 def retract_replaced_message(history: History) -> None:
     message, replacement = find_replaced_message(history)
@@ -86,6 +101,7 @@ def remove_transmissions(history: History) -> None:
         "retraction",
         lambda item: (
             history.list_transmissions(item["request_id"], "hl7")
+            and not may_be_interrupted(history, history.requests[item["request_id"]], item["time_s"])
             and not history.is_restored(
                 history.requests[item["request_id"]]["story"],
                 history.requests[item["request_id"]]["accepted_s"],
@@ -98,6 +114,22 @@ def remove_transmissions(history: History) -> None:
         for entry in history.record["access"]
         if entry["action"] != "send_report" or retraction["request_id"] not in entry["request_ids"]
     ]
+
+
+@register_planter("a result that was never sent is retracted")
+def retract_message_that_ended_before_backup(history: History) -> None:
+    time_s = history.events["settled"][0]["time_s"]
+    request = next(
+        request
+        for request in history.requests.values()
+        if "sop_instance_uid" in request
+        and not history.list_transmissions(request["id"], "hl7")
+        and history.is_restored(request["story"], request["accepted_s"], time_s)
+        and not history.is_restored(request["story"], request["accepted_s"], get_delivery_end_s(history, request))
+        and not may_be_interrupted(history, request, time_s)
+    )
+    message = find_document(history, "message") | {"request_id": request["id"]}
+    add_retraction(history, message, time_s)
 
 
 @register_planter("a result follows its retraction")

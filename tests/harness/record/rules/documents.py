@@ -51,7 +51,8 @@ def check_document_contents(history: History, document: Json, request: Request) 
     # A success that a restore has lost keeps its scores, and its failure report is held.
     has_failed = request.get("status") == "failed" and (request["is_lost"] or not request["loss_answers"])
     candidates = [
-        {} if has_failed else history.references[request["version"]][seed]["scores"] or {} for seed in request["seeds"]
+        {} if has_failed or not request["version"] else history.references[request["version"]][seed]["scores"] or {}
+        for seed in request["seeds"]
     ] + [{}] * ("status" not in request)
     scores, tolerance = document.get("scores", {}), 1e-6 if document["type"] == "message" else 0
     matches = [
@@ -81,6 +82,10 @@ def check_documents(history: History) -> None:
             ]
             if not any(may_be_wrong(history, request, document["time_s"]) for request in listed):
                 history.add_violation("R7", "a right report is retracted", document["study"], document["time_s"])
+            continue
+        if request := history.undescribed_requests.get(document["request_id"]):
+            if document["type"] != "retraction":
+                check_document_contents(history, document, request)
             continue
         if not (request := history.requests.get(document["request_id"])):
             history.add_violation(

@@ -13,11 +13,10 @@ from harness.record.checker.expectations import (
 from harness.record.checker.history import History, Request
 from harness.record.checker.limits import CLOCK_TOLERANCE_S, EXCHANGE_DELAY_S, RECOVERY_LIMIT_S
 from harness.record.checker.pacs_states import list_pacs_states, may_be_wrong
+from harness.record.checker.transmissions import may_be_interrupted
 from harness.record.deployment.models import SITE_FINDINGS
 
 HL7_TYPES = ("message", "retraction")
-# The faults that can end a transmission without a stored outcome.
-COMMIT_FAULT_PATTERN = "_gateways?$|gateway_(database|spool)|promote|primary|standby|replication"
 
 
 def is_acknowledged(history: History, message: Json, end_s: float) -> bool:
@@ -93,13 +92,11 @@ def compute_interrupted_priority(history: History, message: Json, start_s: float
             or own_request in history.list_successors(request)
         ):
             continue
-        ready_s = request["accepted_s"] if request["is_restored"] else request.get("end_s", request["accepted_s"])
         states = list_pacs_states(
             history, message["study"], request["sop_instance_uid"], request["accepted_s"], message["arrival_s"]
         )
         if (
-            ready_s < message["arrival_s"]
-            and history.list_faults(ready_s, message["arrival_s"], COMMIT_FAULT_PATTERN)
+            may_be_interrupted(history, request, message["arrival_s"])
             and message["accession"] in {state["accession"] for state in states if state}
             and not describe_correction(history, request, start_s - EXCHANGE_DELAY_S, message["arrival_s"])[1]
         ):

@@ -1,19 +1,20 @@
 """A delivered result that the PACS contradicts gets a note or an alert, and no other does."""
 
 from harness.record.checker.expectations import is_eligible
-from harness.record.checker.history import History
+from harness.record.checker.history import History, Request
 from harness.record.checker.limits import INFINITY
 from harness.record.checker.pacs_states import is_contradicted, is_finally_wrong, list_pacs_states, may_be_wrong
 
 
+def has_former_order(history: History, request: Request, accession: str) -> bool:
+    """Whether a request without a successor may have sent its message for another order than `accession`."""
+    orders = [item["accession"] for item in request["documents"] if item["type"] == "message"]
+    if len(history.list_transmissions(request["id"], "hl7")) > len(orders):
+        orders.append(request["accession_number"])
+    return "superseded_by" not in request and bool(set(orders) - {accession})
+
+
 def check_rechecks(history: History) -> None:
-    alerts = {
-        item["request_id"]
-        for event in history.events["page"]
-        if event["path"] == "/v1/reports/misfiled"
-        for response in event["responses"].values()
-        for item in response["body"]["reports"]
-    }
     for request in history.requests.values():
         stored = [item for item in request["documents"] if item["is_stored"] and item["type"] != "retraction"]
         if not stored or request["is_lost"] or history.get_erasure_start_s(request) < INFINITY:
@@ -43,7 +44,7 @@ def check_rechecks(history: History) -> None:
         )
         history.counts["orphaned results checked"] += is_absent or has_other_patient
         detail = f"{request['id']} of story {request['story']}"
-        if is_absent and kept and request["id"] not in alerts:
+        if is_absent and kept and request["id"] not in history.alert_ids:
             history.add_violation(
                 "R6 R7 R8", "an orphaned report gets neither a note nor an alert", detail, kept[-1]["time_s"]
             )
@@ -51,16 +52,17 @@ def check_rechecks(history: History) -> None:
             (is_absent or has_other_patient)
             and any(item["peer"] != "pacs" for item in stored)
             and not is_replaced
-            and request["id"] not in alerts
+            and request["id"] not in history.alert_ids
         ):
             history.add_violation("R6 R8", "an orphaned copy gets no alert", detail, stored[-1]["time_s"])
         is_retracted = any(item.get("uid") in note["listed_uids"] for item in stored for note in notes)
         if (
-            request["id"] in alerts
+            request["id"] in history.alert_ids
             and not is_absent
             and not has_other_patient
             and not is_retracted
             and not may_be_wrong(history, request, INFINITY)
+            and not (image and has_former_order(history, request, image["accession"]))
         ):
             history.add_violation("R8", "a right report has an alert", detail)
         viewed = [

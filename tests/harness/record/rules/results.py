@@ -3,13 +3,28 @@
 import struct
 
 from harness.record.checker.expectations import compute_findings
-from harness.record.checker.history import History
+from harness.record.checker.history import History, Request
 from harness.record.checker.limits import EXCHANGE_DELAY_S, INFINITY
+from harness.record.checker.pacs_states import may_be_wrong
+
+
+def has_submission(history: History, request: Request) -> bool:
+    """A recheck resubmits only an image for which it may have retracted a result."""
+    return any(
+        source["operation"] != "resubmission"
+        or any(
+            other.get("sop_instance_uid") == request["sop_instance_uid"]
+            and other["accepted_s"] < source["start_s"]
+            and may_be_wrong(history, other, source["start_s"])
+            for other in history.story_requests[request["story"]]
+        )
+        for source in request["sources"]
+    )
 
 
 def check_results(history: History) -> None:
     for request in history.requests.values():
-        if not request["sources"]:
+        if not has_submission(history, request):
             history.add_violation(
                 "B3 G5",
                 "a request has no submission",

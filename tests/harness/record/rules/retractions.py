@@ -7,6 +7,7 @@ from harness.record.checker.expectations import LABELS
 from harness.record.checker.history import History, Request
 from harness.record.checker.limits import CLOCK_TOLERANCE_S, INFINITY
 from harness.record.checker.pacs_states import is_finally_wrong, list_pacs_states, may_be_wrong
+from harness.record.checker.transmissions import get_delivery_end_s, may_be_interrupted
 
 
 def check_retraction(history: History, request: Request, retraction: Json) -> None:
@@ -24,9 +25,12 @@ def check_retraction(history: History, request: Request, retraction: Json) -> No
         history.add_violation("L6", "a retraction has a wrong control ID or score", detail)
     expected = request["patient_id"], request["sop_instance_uid"], request["model"], request["version"]
     # A restored spool cannot know whether a report that was undelivered in its backup has left since.
-    stop_s = min([start_s for start_s, end_s, _ in history.list_stops(request) if end_s == INFINITY], default=INFINITY)
-    if not history.list_transmissions(request["id"], "hl7") and not history.is_restored(
-        request["story"], request["accepted_s"], min(stop_s, time_s)
+    if not (
+        history.list_transmissions(request["id"], "hl7")
+        or history.is_restored(
+            request["story"], request["accepted_s"], min(get_delivery_end_s(history, request), time_s)
+        )
+        or may_be_interrupted(history, request, time_s)
     ):
         history.add_violation("L6", "a result that was never sent is retracted", detail, time_s)
     # A transmission that never arrived may have had any order of the PACS.
@@ -45,12 +49,18 @@ def check_retraction(history: History, request: Request, retraction: Json) -> No
         )
         if state
     }
-    has_successor = (
-        any(other["accepted_s"] < time_s for other in history.list_successors(request))
-        or request["is_lost"]
-        or history.is_restored(request["story"], request["accepted_s"], time_s)
-    )
-    if not (has_successor and orders - {retraction["accession"]}) and not may_be_wrong(history, request, time_s):
+    # A correction that was refused, or lost in a restore, also shows that the PACS's other order is no merge.
+    if not any(other["accepted_s"] < time_s for other in history.list_successors(request)):
+        orders &= {
+            item["image"]["accession"]
+            for item in history.stories[request["story"]]
+            if item["operation"] == "store"
+            and (item["status"] == "B006" or history.is_restored(request["story"], item["start_s"], item["time_s"]))
+            and item["image"]["uid"] == request["sop_instance_uid"]
+            and request["accepted_s"] < item["time_s"]
+            and item["start_s"] < time_s
+        }
+    if not orders - {retraction["accession"]} and not may_be_wrong(history, request, time_s):
         history.add_violation("L6", "a right message is retracted", detail, time_s)
     if any(
         item["is_stored"]
@@ -76,7 +86,7 @@ def check_retractions(history: History) -> None:
         retractions = [item for item in request["documents"] if item["type"] == "retraction"]
         for retraction in retractions:
             check_retraction(history, request, retraction)
-        # No recheck finds an erased or lost request, and a drop ends its retraction.
+        # No recheck finds an erased request, a drop ends its retraction, and lost_results.py has the lost ones.
         if (
             request["is_lost"]
             or history.get_erasure_start_s(request) < INFINITY
