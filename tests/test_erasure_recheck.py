@@ -4,7 +4,9 @@ import json
 
 import pytest
 from conftest import wait_until
+from mock_pacs import SUCCESS
 from pydicom import uid
+from spool_operations import SKIPPED, send_scan
 from test_gateway_corrections import reject_associations
 from test_gateway_resends import change_scan
 from test_hl7 import model
@@ -47,6 +49,46 @@ def test_erasure_waits_for_a_correction_that_the_pacs_lacks(site, is_adopted):
     if is_adopted:
         assert site.receiver.find_retractions(scan)
         check_retraction(site, original)
+
+
+@pytest.mark.parametrize("history", ["second_correction", "refused_correction", "corrected_patient"])
+def test_erasure_waits_for_each_kind_of_early_correction(site, history):
+    patient_ids = [f"{prefix}-{history}" for prefix in ("A", "B")]
+    original = site.read_message(scan := site.send_first_image(PatientID=patient_ids[0], AccessionNumber="C1"))
+    order = {"PatientID": patient_ids[1], "AccessionNumber": "C2", "StudyInstanceUID": uid.generate_uid()}
+    site.index.receives_sent_images = False
+    with reject_associations(site.gateway.pacs):
+        if history == "second_correction":
+            site.gateway.store_scans([change_scan(scan, PixelData=site.create_image("negative").PixelData)])
+        body_part = "ABDOMEN" if history == "refused_correction" else "CHEST"
+        status = send_scan(site.gateway, change_scan(scan, **order, BodyPartExamined=body_part))
+    site.index.receives_sent_images = True
+    assert status == (SKIPPED if history == "refused_correction" else SUCCESS)
+    erased_id = patient_ids[history == "corrected_patient"]
+    assert erase_patient(site, erased_id).status == 503
+    site.index.move_study(site.study_uid, **order, BodyPartExamined=body_part)
+    wait_until(lambda: erase_patient(site, erased_id).status == 200, 120)
+    assert site.receiver.find_retractions(scan)
+    check_retraction(site, original)
+
+
+def test_resend_of_the_original_ends_the_wait_for_a_refused_correction(site):
+    scan = site.send_first_image(PatientID="KEPT")
+    site.index.receives_sent_images = False
+    correction = change_scan(scan, PatientID="OTHER", StudyInstanceUID=uid.generate_uid(), BodyPartExamined="ABDOMEN")
+    assert send_scan(site.gateway, correction) == SKIPPED
+    site.index.receives_sent_images = True
+    assert erase_patient(site, "KEPT").status == 503
+    site.gateway.store_scans([scan])
+    wait_until(lambda: erase_patient(site, "KEPT").status == 200, 120)
+
+
+def test_erasure_after_a_delivered_correction_needs_no_pacs(site):
+    scan = site.send_first_image(PatientID="RENAMED", PatientName="Alder^Ann")
+    site.send_image(change_scan(scan, PatientName="Alder^Anna"))
+    with reject_associations(site.gateway.pacs):
+        response = erase_patient(site, "RENAMED")
+    assert (response.status, response.json.get("request_count")) == (200, 2)
 
 
 def test_erasure_of_an_uncorrected_result_needs_no_pacs(site):

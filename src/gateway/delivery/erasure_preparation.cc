@@ -67,41 +67,82 @@ Status add_confirmed_former_versions(DeliveryService& delivery_service, SpoolDat
   return add_former_versions(database, std::vector(former_ids.begin(), former_ids.end()), matches);
 }
 
-// Only the recheck decides whether a corrected image's result is retracted, and none follows the erasure.
-Status check_corrections_are_rechecked(std::span<const RecheckedRequest> requests) {
-  for (const RecheckedRequest& request : requests) {
-    const wire::RecheckState& state = request.stored.recheck();
-    const bool is_corrected = !request.stored.superseding_id().empty() || request.stored.is_image_outdated();
-    if ((is_corrected || state.is_orphaned()) && !state.is_retracted() && !state.error_message().empty()) {
+// Null unless the request has an HL7 result whose retraction is not yet queued or sent.
+const wire::SpooledRequest* find_unretracted_result(const std::optional<RequestRow>& row) {
+  const wire::Delivery* delivery = row && row->stored ? find_delivery(*row->stored, kHl7Destination) : nullptr;
+  return delivery != nullptr && delivery->former_order_mask() % 2 == 0 && !row->stored->recheck().is_retracted()
+             ? &*row->stored
+             : nullptr;
+}
+
+// Whether the spool has evidence against the result that no recheck has judged.
+bool needs_verdict(Transaction& transaction, const std::optional<RequestRow>& row) {
+  const wire::SpooledRequest* stored = find_unretracted_result(row);
+  if (stored == nullptr || stored->recheck().is_orphaned()) {
+    return stored != nullptr && stored->recheck().first_absence_us() != 0;
+  }
+  return stored->is_image_outdated() ||
+         std::ranges::any_of(load_successors(transaction, row.value()), [&](const RequestRow& successor) {
+           return has_other_patient(row.value().get_image(), successor.get_image());
+         });
+}
+
+// The PACS may still adopt a correction that the gateway has received, and the result is then wrong.
+Status check_no_awaited_correction(Transaction& transaction, RequestId id, const std::set<std::string>& erased_ids) {
+  const std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
+  const wire::SpooledRequest* stored = find_unretracted_result(row);
+  if (stored == nullptr) {
+    return {};
+  }
+  if (stored->is_image_outdated() && !stored->recheck().is_orphaned() && stored->recheck().review_digest().empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the HL7 result of request {} may need a retraction, but the PACS does not have its refused "
+                      "correction; repeat the erasure once it does, or send the PACS's image again",
+                      id.to_hex());
+  }
+  const wire::ImageIdentifiers& image = row.value().get_image();
+  for (const RequestRow& successor : load_successors(transaction, row.value())) {
+    const wire::ImageIdentifiers& correction = successor.get_image();
+    if (successor.reports.contains(std::string(kHl7Destination)) &&
+        (!erased_ids.contains(successor.id) || has_other_patient(image, correction) ||
+         image.study_instance_uid() != correction.study_instance_uid() ||
+         image.accession_number() != correction.accession_number())) {
       return make_error(ErrorCode::kUnavailable,
-                        "the HL7 result of request {} may need a retraction, but its recheck failed: {}; repeat the "
-                        "erasure once the PACS answers",
-                        request.id.to_hex(), state.error_message());
+                        "an HL7 result may need a retraction, but its correction, request {0:02x}, awaits the PACS; "
+                        "repeat the erasure once it is delivered, or call POST /v1/reports/{0:02x}/drop",
+                        fmt::join(model::view_as_bytes(successor.id), ""));
     }
   }
   return {};
 }
 
-// The PACS may still adopt a correction whose message waits, and the result of request `id` is then wrong.
-Status check_no_awaited_correction(Transaction& transaction, const std::string& id, std::set<RequestId> skipped_ids) {
-  std::optional<RequestRow> row = load_row(transaction, id);
-  const wire::Delivery* delivery = row && row->stored ? find_delivery(*row->stored, kHl7Destination) : nullptr;
-  if (delivery == nullptr || delivery->former_order_mask() != 0 || row->stored->recheck().is_orphaned() ||
-      row->stored->recheck().is_retracted()) {
-    return {};
+// Only a recheck queues a retraction, and none follows the erasure. The rechecks' time is limited, so the requests
+// that need one go first.
+Status decide_retractions(DeliveryService& delivery_service, SpoolDatabase& database,
+                          std::vector<RecheckedRequest> requests, const SearchResult& matches) {
+  std::set<RequestId> undecided_ids;
+  for (const RecheckedRequest& request : requests) {
+    TWINFER_ASSIGN_OR_RETURN(const bool is_undecided, database.run_read([&](Transaction& transaction) -> Result<bool> {
+      return needs_verdict(transaction, load_row(transaction, request.id.to_bytes()));
+    }));
+    if (is_undecided) {
+      undecided_ids.insert(request.id);
+    }
   }
-  while (row && row->stored) {
-    const Result<RequestId> successor_id = RequestId::parse_bytes(row->stored->superseding_id());
-    if (!successor_id.is_ok() || !skipped_ids.insert(*successor_id).second) {
-      break;
-    }
-    row = load_row(transaction, successor_id->to_bytes());
-    if (row && row->reports.contains(std::string(kHl7Destination))) {
+  std::ranges::stable_partition(requests, [&](const auto& request) { return undecided_ids.contains(request.id); });
+  std::set<std::string> erased_ids;
+  std::ranges::transform(matches.list_request_ids(), std::inserter(erased_ids, erased_ids.end()), &RequestId::to_bytes);
+  for (const RecheckedRequest& request :
+       delivery_service.recheck_requests(std::move(requests), "", /*is_final=*/true)) {
+    if (const std::string& error = request.stored.recheck().error_message();
+        undecided_ids.contains(request.id) && !error.empty()) {
       return make_error(ErrorCode::kUnavailable,
-                        "an HL7 result may need a retraction, but the PACS does not have its correction, request {0}; "
-                        "repeat the erasure once it does, or call POST /v1/reports/{0}/drop",
-                        successor_id->to_hex());
+                        "the HL7 result of request {} may need a retraction, but its recheck failed: {}; repeat the "
+                        "erasure once the PACS answers",
+                        request.id.to_hex(), error);
     }
+    TWINFER_RETURN_IF_ERROR(database.run_read(
+        [&](Transaction& transaction) { return check_no_awaited_correction(transaction, request.id, erased_ids); }));
   }
   return {};
 }
@@ -117,18 +158,8 @@ Status retract_wrong_results(DeliveryService& delivery_service, SpoolDatabase& d
     return {};
   }
   TWINFER_ASSIGN_OR_RETURN(std::vector<RecheckedRequest> requests, read_requests(database, ids));
-  requests = delivery_service.recheck_requests(std::move(requests), "", /*is_final=*/true);
   if (delivery_service.can_recheck()) {
-    TWINFER_RETURN_IF_ERROR(check_corrections_are_rechecked(requests));
-    const std::vector<RequestId> erased_ids = matches.list_request_ids();
-    for (const RecheckedRequest& request : requests) {
-      if (!request.stored.superseding_id().empty()) {
-        TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
-          return check_no_awaited_correction(transaction, request.id.to_bytes(),
-                                             {erased_ids.begin(), erased_ids.end()});
-        }));
-      }
-    }
+    TWINFER_RETURN_IF_ERROR(decide_retractions(delivery_service, database, std::move(requests), matches));
   }
   const TimePoint deadline = std::chrono::steady_clock::now() + kErasureRetractionTimeout;
   for (std::span<const std::string> remaining_ids = ids; !remaining_ids.empty();) {
