@@ -15,6 +15,12 @@ from test_hl7_priority import check_retraction, shared_peers, site
 __all__ = ["model", "shared_peers", "site"]
 
 
+@pytest.fixture(scope="module", autouse=True)
+def allow_retrieval(shared_peers):
+    """Without it, a refused correction gets an alert at once."""
+    shared_peers[0].pacs.allow_retrieval()
+
+
 def erase_patient(site, patient_id):
     return site.gateway.send_request("/v1/requests/erase", json.dumps({"patient_id": patient_id}))
 
