@@ -65,7 +65,7 @@ def test_erasure_waits_for_each_kind_of_early_correction(site, history):
     site.index.receives_sent_images = False
     with reject_associations(site.gateway.pacs):
         if history == "second_correction":
-            site.gateway.store_scans([change_scan(scan, PixelData=site.create_image("negative").PixelData)])
+            site.gateway.store_scans([scan := change_scan(scan, PixelData=site.create_image("negative").PixelData)])
         body_part = "ABDOMEN" if history == "refused_correction" else "CHEST"
         status = send_scan(site.gateway, change_scan(scan, **order, BodyPartExamined=body_part))
     site.index.receives_sent_images = True

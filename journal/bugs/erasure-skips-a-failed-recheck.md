@@ -8,9 +8,18 @@ A PACS that took 0.7 or 1.5 s to accept an association repeated it in 2 of 4 run
 **Cause.** The erasure ignored the error of its last recheck. With a slow PACS, the attempts of the correction's own report take the association from that recheck.
 The output listed the request as unchecked, but its identifiers were gone.
 
-**Fix.** If a request has a sent HL7 message, is corrected or orphaned, and is not yet retracted, a failed recheck fails the erasure with 503. The failed test is unchanged.
-An independent tester of the connectors (a model) saw the same loss when the gateway had a correction before the PACS. The erasure now also fails while that correction's message
-waits, unless it erases the correction too. A drop of that report ends the wait.
+An independent tester of the connectors (a model) saw the same loss when the gateway had a correction before the PACS.
+
+**Fix.** An erasure answers 503 while a sent HL7 result is neither retracted nor cleared. The failed test is unchanged.
+
+| The result's image | The wait ends |
+|---|---|
+| Is corrected to another patient, outdated, or absent within the tolerance | With a successful recheck. These requests are rechecked first |
+| Has a correction whose message waits, unless it is erased too and has the same patient, study and accession number | With that message, or its drop |
+| Has a refused correction, and the PACS has the original | When the PACS adopts it, or the original is sent again |
+
+The first version demanded a recheck after any correction, and stopped at an erased successor. A further tester (a model) showed that a patient with 24 results and a slow PACS
+could then never be erased, and that three kinds of early correction were still missed.
 
 | Option | Why it lost |
 |---|---|
@@ -19,4 +28,6 @@ waits, unless it erases the correction too. A drop of that report ends the wait.
 
 **Cost.** Such an erasure waits for the PACS, at most until its request expires.
 
-**Test.** `test_erasure_of_a_corrected_result_waits_for_the_pacs` and `test_erasure_waits_for_a_correction_that_the_pacs_lacks`.
+**Left.** A correction of only the pixels or the placer number, which is erased with its original before the PACS has it, gets no retraction.
+
+**Test.** `tests/test_erasure_recheck.py`.

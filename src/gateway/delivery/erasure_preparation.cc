@@ -94,7 +94,8 @@ Status check_no_awaited_correction(Transaction& transaction, RequestId id, const
   if (stored == nullptr) {
     return {};
   }
-  if (stored->is_image_outdated() && !stored->recheck().is_orphaned() && stored->recheck().review_digest().empty()) {
+  if (stored->is_image_outdated() && stored->superseding_id().empty() && !stored->recheck().is_orphaned() &&
+      stored->recheck().review_digest().empty()) {
     return make_error(ErrorCode::kUnavailable,
                       "the HL7 result of request {} may need a retraction, but the PACS does not have its refused "
                       "correction; repeat the erasure once it does, or send the PACS's image again",
