@@ -19,7 +19,7 @@ def test_gateway_delivers_while_no_thread_can_be_created(run_twinfer, start_clus
         deliver_scan(gateway)
         fault_file.touch()
         for _ in range(3):
-            assert receiver.find_messages(deliver_scan(gateway))
+            receiver.wait_for_message(deliver_scan(gateway))
         with socket.create_connection(("127.0.0.1", gateway.port), timeout=120) as connection:
             assert connection.recv(1) == b""
         fault_file.unlink()
