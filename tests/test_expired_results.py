@@ -93,6 +93,13 @@ def test_rejection_note_after_the_expiry_is_alerted_for_the_listed_image(gateway
     assert list_alerted_uids(gateway) == [report_uid]
 
 
+def test_note_under_another_patient_leaves_the_decision_to_a_person(gateway):
+    expire_result(gateway, scan := create_patient_scan())
+    store_scan(gateway, change_scan(create_note(scan, "113037", [scan.SOPInstanceUID]), PatientID="OTHER"))
+    (alert,) = list_alerts(gateway)
+    assert "unless that rejects a former version" in alert["recheck"]["alert_detail"]
+
+
 def test_correction_that_no_recheck_follows_before_the_expiry_is_alerted(run_twinfer, start_cluster, tmp_path):
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
         submit_scan(gateway, scan := create_patient_scan())

@@ -13,6 +13,6 @@ other order numbers, which a report cannot take from the PACS.
 **Why the first wait ends.** A repeated original has the same evidence, and so has a PACS that keeps its own values. Their reports would otherwise need a person. If the PACS gets the correction
 later, a recheck raises `copy_orphaned` for the accession number. A later name is like any other update after a delivery.
 
-**Cost.** Those two cases wait for about 32 s, also with a STAT result. The repeated original of a placer order becomes overdue, like one with other pixels. One more read per attempt of a correction.
+**Cost.** Those two cases wait for the first attempt after those 30 s, which an independent tester (a model) measured at up to 59 s, also with a STAT result. The repeated original of a placer order becomes overdue, like one with other pixels. One more read per attempt of a correction.
 
 **Tests.** The first three of `tests/test_archive_versions.py`.

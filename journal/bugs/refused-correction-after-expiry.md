@@ -24,4 +24,7 @@ Asking the PACS first: the sender would wait for that query, or the identifiers 
 **Cost.** One more query in the transaction of each refused instance, and a second document per expired result. A delayed former version that is ineligible raises a needless alert.
 `ExpiredReport` has the new optional field `model_digest`.
 
+An independent tester of the change (a model) showed that the former patient's late note asked for the removal of a corrected image's right result (`former_patients_note_alerts_right_result`).
+The alert of another patient's note now says that it may reject a former version. It is still raised, since the expiry has deleted which patient had the image first.
+
 **Test.** `tests/test_expired_results.py`, on both databases.

@@ -13,6 +13,7 @@ report would also [lower the rates](../image-evidence.md#cost), and put each STA
 **A later retraction was built, and undone** (256d4334). The recheck after an hour, and each daily one, retrieved the image, and retracted the result if the model's input differed. It skipped that
 while the schedule lagged, and passed its test. An independent tester of the change (a model) then showed that it retracted right STAT results (`saved_window_retracts_result`): a PACS that
 saves or adds a window changes the model's input, and one that does so on import lost every result. That is worse and more common than the bug.
+Its wait for a decoder also stopped all rechecks under a live load (`busy_decoders_block_retractions`).
 
 The spool has only the checksum of the input, which cannot tell the two changes apart. An alert or a new request in place of the retraction would likewise hit each result of such a PACS.
 

@@ -452,7 +452,7 @@ Status Admission::add_rejection_note(wire::Exclusion note, const std::optional<R
           return row.stored && !row.stored->released_notes().empty() && !is_report_rejected(transaction, row);
         });
       } else {
-        alert_rejected_reports(transaction, image.study_instance_uid(), listed_uids);
+        alert_rejected_reports(transaction, image, listed_uids);
       }
       mark_rejected_images(transaction, note, listed_uids, rows);
     }

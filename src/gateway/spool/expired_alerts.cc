@@ -13,15 +13,15 @@ constexpr std::string_view kExpiredAlertKind = "expired alert";
 
 }  // namespace
 
-void store_expired_alert(Transaction& transaction, RequestId id, std::string_view cause) {
+void store_expired_alert(Transaction& transaction, RequestId id, std::string_view cause, std::string_view condition) {
   wire::RecheckState state;
   state.set_is_orphaned(true);
   state.set_alert(wire::RecheckState::ALERT_COPY_ORPHANED);
   state.add_misfiled_instance_uids(derive_report_instance(id.to_hex(), "").sop_instance_uid);
   state.set_alert_detail(
-      fmt::format("the request has expired, and {}; remove its result at each destination that still has it, and then "
-                  "acknowledge this alert",
-                  cause));
+      fmt::format("the request has expired, and {}; {}remove its result at each destination that still has it, and "
+                  "then acknowledge this alert",
+                  cause, condition));
   spdlog::error("the report of request {} needs an administrator: {}", id.to_hex(), state.alert_detail());
   DocumentStore::store_document(transaction, kExpiredAlertKind, id.to_bytes(), state.SerializeAsString());
 }

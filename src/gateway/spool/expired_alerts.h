@@ -6,8 +6,9 @@
 
 namespace twinfer::gateway {
 
-// `cause` says what has outdated the result of the request `id`.
-void store_expired_alert(Transaction& transaction, RequestId id, std::string_view cause);
+// `cause` says what has outdated the result of the request `id`. `condition` precedes the instruction to remove it.
+void store_expired_alert(Transaction& transaction, RequestId id, std::string_view cause,
+                         std::string_view condition = "");
 // Stops at RecheckCounts::kMaxCount.
 size_t count_expired_alerts(Transaction& transaction);
 // The first ones above `after_id`, by request id. Each has only its id and its RecheckState.

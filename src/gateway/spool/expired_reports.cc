@@ -342,19 +342,23 @@ void alert_corrected_reports(Transaction& transaction, const RefusedImage& image
   }
 }
 
-void alert_rejected_reports(Transaction& transaction, const std::string& study_uid,
+void alert_rejected_reports(Transaction& transaction, const wire::ImageIdentifiers& note,
                             const std::set<std::string>& rejected_uids) {
-  wire::ImageIdentifiers study;
-  study.set_study_instance_uid(study_uid);
   for (const std::string& digest_key : transaction.get_tombstones().list_digest_keys()) {
+    const wire::ImageIdentifiers patient = compute_patient_digests(digest_key, note);
     std::set<std::string> uid_digests;
     for (const std::string& uid : rejected_uids) {
       uid_digests.insert(compute_field_digest(digest_key, "UID", uid));
     }
     for (const ExpiredDocument& document :
-         load_expired_documents(transaction, compute_patient_digests(digest_key, study).study_instance_uid(),
-                                kMaxExpiredStudyReportCount)) {
-      if (uid_digests.contains(document.report.image().sop_instance_uid())) {
+         load_expired_documents(transaction, patient.study_instance_uid(), kMaxExpiredStudyReportCount)) {
+      if (!uid_digests.contains(document.report.image().sop_instance_uid())) {
+        continue;
+      }
+      if (has_other_patient(patient, document.report.image())) {  // The result may be right, so its digests stay.
+        store_expired_alert(transaction, document.id, "a rejection note under another patient lists its image",
+                            "unless that rejects a former version, ");
+      } else {
         store_expired_alert(transaction, document.id, "a rejection note lists its image");
         remove_expired_report(transaction, document);
       }

@@ -39,7 +39,7 @@ Result<std::vector<FormerResult>> list_former_results(SpoolDatabase& database, c
 bool may_have_expired_report(Transaction& transaction, const wire::ImageIdentifiers& image);
 // Each replaces the ones that it outdates with their alerts. See expired_alerts.h.
 void alert_corrected_reports(Transaction& transaction, const RefusedImage& image);
-void alert_rejected_reports(Transaction& transaction, const std::string& study_uid,
+void alert_rejected_reports(Transaction& transaction, const wire::ImageIdentifiers& note,
                             const std::set<std::string>& rejected_uids);
 
 }  // namespace twinfer::gateway
