@@ -535,6 +535,37 @@ def test_result_gets_an_alert_once_its_correction_will_not_replace_it(private_si
     wait_until(lambda: get_recheck()["alert"] == "copy_orphaned", 120)
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_expiry_of_a_correction_changes_no_alert_of_its_predecessor(private_site, is_replaced):
+    site = private_site
+    site.gateway.pacs.allow_retrieval()
+    request_id = site.find_request(positive := site.send_first_image())["request_id"]
+    wait_for_status(site.gateway, positive, "pacs", "delivered")
+    correction = change_scan(positive, PixelData=site.create_image("negative").PixelData)
+    if is_replaced:
+        site.send_image(correction)
+    else:
+        site.queue_image(correction)
+        site.index.select_query_status = lambda _: 0xC000  # No recheck sees the correction's report undelivered.
+        run_command(site.gateway, "cancel", request_id=site.find_request(positive)["request_id"])
+        site.index.replace_instance(positive, correction)
+        site.index.select_query_status = lambda _: SUCCESS
+
+    def get_recheck():
+        return run_command(site.gateway, "find", request_id=request_id)[0].get("recheck", {})
+
+    wait_until(lambda: "still returns" in get_recheck().get("alert_detail", ""), 120)
+    site.restart_gateway(r"\A", "result_retention_hours = 0.001\n")
+    wait_until(lambda: len(run_command(site.gateway, "find", study_instance_uid=site.study_uid)) == 1, 120)
+    site.index.obeys_rejection_notes = True
+
+    def list_alerts():
+        return [item["recheck"]["alert"] for item in site.gateway.send_request("/v1/reports/misfiled").json["reports"]]
+
+    wait_until(lambda: list_alerts() != ["image_absent"], 120)
+    assert list_alerts() == ([] if is_replaced else ["copy_orphaned"])
+
+
 def test_erasure_keeps_a_request_until_its_retraction_is_acknowledged(site):
     original = site.read_message(positive := site.send_first_image(AccessionNumber="A1"))
     refuse_retractions(site)

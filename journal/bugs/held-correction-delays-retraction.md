@@ -15,3 +15,6 @@ accepted after the restore's end, since that one repeats no lost request.
 **Cost.** One more read in the recheck of a request with corrected pixels. While a restore holds a correction, its predecessor has the alert. Spool format 7 has one more optional field.
 
 **Test.** `test_result_gets_an_alert_once_its_correction_will_not_replace_it`, `RetractionAwaitsNoHeldCorrectionThatFollowsTheEndOfARestore` and `RetractionAwaitsAHeldCorrectionThatMayRepeatALostOne`.
+
+**Corrected after a test.** An independent tester of the patients (a model) found a false alert once the correction had expired before its predecessor (`expired_correction_raises_false_alert`). A missing
+replacement is now also a cause of a review, which the predecessor stores, and only that keeps the alert after the expiry. See `test_expiry_of_a_correction_changes_no_alert_of_its_predecessor`.

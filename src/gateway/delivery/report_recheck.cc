@@ -152,6 +152,22 @@ RecheckState add_copy_alert(const RecheckContext& context, const RecheckedReques
   return state;
 }
 
+// For a request whose pixels a successor has corrected. An alert can keep it beyond that successor's expiry, so a
+// missing replacement is also a cause of a review, which the stored state remembers.
+RecheckState check_replacement(const RecheckContext& context, const RecheckedRequest& request, RecheckState state,
+                               const SuccessorSummary& successors) {
+  const std::vector<std::string> destinations = list_copy_destinations(request);
+  std::set<std::string> replaced_destinations = successors.replaced_destinations;
+  if (!successors.has_last_successor && request.stored.recheck().review_digest().empty()) {
+    replaced_destinations.insert(destinations.begin(), destinations.end());
+  }
+  state = add_copy_alert(context, request, state, replaced_destinations);
+  if (!std::ranges::all_of(destinations, [&](const auto& name) { return replaced_destinations.contains(name); })) {
+    request_review(state, "no correction has replaced the result at each destination; correct it there");
+  }
+  return state;
+}
+
 // What the PACS has of the image in the study into which its last correction has moved it.
 Result<ImageVerdict> query_correction(RecheckContext& context, const RecheckedRequest& request) {
   ImageQuery query = {
@@ -324,8 +340,8 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   if (has_successor) {
     TWINFER_ASSIGN_OR_RETURN(successors, summarize_successors(context.database, request.id));
   }
-  state = add_copy_alert(context, request, state,
-                         verdict.has_other_pixels ? successors.replaced_destinations : std::set<std::string>());
+  state = has_successor && verdict.has_other_pixels ? check_replacement(context, request, state, successors)
+                                                    : add_copy_alert(context, request, state, {});
   return check_order(context, request, state, verdict, successors);
 }
 

@@ -233,6 +233,7 @@ Result<SuccessorSummary> summarize_successors(SpoolDatabase& database, RequestId
     SuccessorSummary summary;
     for (const RequestRow& successor :
          load_successors(transaction, load_row(transaction, id.to_bytes()).value_or(RequestRow()))) {
+      summary.has_last_successor = successor.stored.value().superseding_id().empty();
       summary.last_order_digest = successor.stored.value().order_digest();
       for (const wire::Delivery& delivery : successor.stored->deliveries()) {
         summary.has_unknown_subject |=

@@ -51,6 +51,7 @@ struct SuccessorSummary {
   // Those that have a successor's report, or that get one without an administrator's release.
   std::set<std::string> replaced_destinations;
   std::string last_order_digest;     // Empty without a successor.
+  bool has_last_successor = false;   // False if a successor has expired or is damaged, which hides the later ones.
   bool has_unknown_subject = false;  // Release 0.3.0 has sent a successor's HL7 message, perhaps for the former order.
 };
 Result<SuccessorSummary> summarize_successors(SpoolDatabase& database, RequestId id);
