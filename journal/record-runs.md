@@ -66,3 +66,13 @@ Four of the seeds that had shown the tester's finds ran again on 675ed3a4, with 
 | ab7ea5f0 | 5 of 5 in a row | 120 to 151 s |
 | 43efbdee | 0 of 2 | A regression of 0829c830: the gateway resubmitted each report's image, also a cancelled one. f68ef081 undid it |
 | f68ef081 | 8 of 8 | 123 to 142 s, four at once on 8 busy cores |
+
+## After the fixes of acknowledgements and alerts
+
+Each ran with `--restores`, at a load average of 100 to 220, under the rules of 6d54b1d4. No message omitted or overstated a priority, and no alert was missing.
+
+| Seed | Commit | Further options | Verdict |
+|---|---|---|---|
+| 312 | 2c3a3c39 | 120 s, faults `gateway$\|restore\|hl7` | Late W after a lost connection (5, of one request), held successor (1) |
+| 401 | 6f69f05b | `--rate 1.5` | Late W after a restore had lost the acknowledgement (1) |
+| 402 | 6f69f05b | | Unsent W of reports that a note held in the backup (5) |
