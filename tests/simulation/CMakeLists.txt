@@ -88,6 +88,7 @@ twinfer_add_expected_failure(simulated_placement_test ABurstOfOneModelIsTimelyOn
                              "Expected: .measure_burst_s.kPairCount")
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAfterACutNearTheCapacity
                              "count_refusals_after_cut_near_capacity.. Which is")
+twinfer_add_expected_failure(fleet_model_test ABacklogDoesNotLowerTheRateOfAnOverload "expected_results_per_s")
 # Runs the test `name` of `executable` with a seed on which it fails. See journal/seed-independence.md.
 function(twinfer_add_failing_seed executable name seed pattern)
   string(REGEX REPLACE "/.*" "_seed_${seed}" suffix "${name}/")
@@ -98,6 +99,11 @@ twinfer_add_failing_seed(simulated_load_test BacklogAboveTheSpareCapacityWaitsBe
                          "summarize_requests.30s, 60s..succeeded_s, 0.9")
 twinfer_add_failing_seed(simulated_load_test ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat/Mask1Seed0 10
                          "others.succeeded_s, 0.99|summary.timely_scans_per_s")
+twinfer_add_failing_seed(fleet_model_test FloodOfSlowLinksLeavesTheOtherHospitalsTimely 1 "get_quantile.0.99")
+twinfer_add_failing_seed(fleet_model_test NewScansOfFewPairsAreTimelyBesideTheBacklogOfAMinutesCut 2
+                         "get_quantile.(0.99|1)")
+twinfer_add_failing_seed(fleet_model_test NoRequestExpiresWhileTwoOfThreePairsAreDownForOneAndAHalfDeadlines 12
+                         "refused_count Which is")
 add_test(NAME simulated_pause_seed_11 COMMAND simulated_routing_test --gtest_random_seed=11
          --gtest_filter=*.PausedPairIsNotMistakenForASlowOne/Mask1Seed0)
 add_test(NAME simulated_takeover_seed_6 COMMAND simulated_placement_test --gtest_random_seed=6

@@ -155,6 +155,20 @@ TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAfterACutNearTheCapacity) {
   EXPECT_EQ(count_refusals_after_cut_near_capacity(), 0);
 }
 
+// The links limit these pairs. With the longer deadline, new scans yield to the backlog.
+TEST_F(FleetEventTest, DISABLED_ABacklogDoesNotLowerTheRateOfAnOverload) {
+  FleetScenario scenario{.mode = kWithDeepPool,
+                         .pair_count = 4,
+                         .noise_fraction = 0.25,
+                         .scans_per_s = 14,
+                         .duration_s = 500,
+                         .measure_start_s = 300};
+  scenario.mode.max_bundles_per_s = 3;
+  const double expected_results_per_s = simulate_fleet(scenario, 1).results_per_s;
+  scenario.deadline_s = 200;
+  EXPECT_GE(simulate_fleet(scenario, 1).results_per_s, 0.95 * expected_results_per_s);
+}
+
 TEST_F(FleetEventTest, NoRequestExpiresAfterACutOfHalfOfAShortDeadline) {
   const FleetScenario scenario{.pair_count = 4,
                                .scans_per_s = 18,
