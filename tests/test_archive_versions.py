@@ -123,6 +123,16 @@ def test_repeated_original_does_not_return_the_result_to_its_former_placer_order
     assert "ORDER2" not in [get_field(message, "OBR", 2) for message in receiver.find_retractions(scan)]
 
 
+def test_order_number_that_the_pacs_assigns_withholds_no_correction(gateway, receiver):
+    gateway.pacs.allow_retrieval()
+    scan = deliver_scan(gateway, PlacerOrderNumberImagingServiceRequest="ORDER1")
+    gateway.pacs.index.receives_sent_images = False
+    gateway.pacs.index.replace_instance(scan, change_scan(scan, PlacerOrderNumberImagingServiceRequest="ASSIGNED"))
+    submit_scan(gateway, correction := change_scan(scan, PlacerOrderNumberImagingServiceRequest="ORDER2"))
+    wait_for_cause_or_delivery(gateway, correction, "another order number")
+    assert list_results(receiver, scan, "OBR", 2) == ["ORDER1", "ORDER2"]
+
+
 @pytest.mark.parametrize("patient_id", ["", "OTHER"])
 def test_late_note_under_another_patient_is_alerted_and_retracts_nothing(gateway, receiver, patient_id):
     scan = deliver_scan(gateway)

@@ -8,11 +8,14 @@ right result in the corrected placer order, and returned it to the former one.
 **Cause.** The gateway's last version and the PACS's differed. Each other name or accession number counted as an update, and nothing compared the other order numbers.
 
 **Fix.** For 30 s after its acceptance, a correction waits while an update from the PACS equals its predecessor's value. A correction of the order waits for as long as the PACS's file has
-other order numbers, which a report cannot take from the PACS.
+its predecessor's other order numbers, which a report cannot take from the PACS.
 
 **Why the first wait ends.** A repeated original has the same evidence, and so has a PACS that keeps its own values. Their reports would otherwise need a person. If the PACS gets the correction
 later, a recheck raises `copy_orphaned` for the accession number. A later name is like any other update after a delivery.
 
 **Cost.** Those two cases wait for the first attempt after those 30 s, which an independent tester (a model) measured at up to 59 s, also with a STAT result. The repeated original of a placer order becomes overdue, like one with other pixels. One more read per attempt of a correction.
 
-**Tests.** The first three of `tests/test_archive_versions.py`.
+The first version waited for any other number, so a PACS that assigns its own withheld each correction (`coerced_order_number_withholds_correction`, by an independent tester, a model).
+Now the second of two repeated former versions is sent, since the PACS has neither its order nor its predecessor's.
+
+**Tests.** The first four of `tests/test_archive_versions.py`.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "gateway/core/image_identifiers.h"
+#include "gateway/core/resend_identity.h"
 #include "gateway/rendering/hl7_message.h"
 #include "gateway/rendering/rejection_note.h"
 #include "gateway/spool/expired_reports.h"
@@ -107,9 +108,13 @@ bool reverts_correction(DcmDataset& study, const wire::ImageIdentifiers& image, 
          is_reverted(update.birth_date_tag(), image.birth_date_tag(), former.birth_date_tag());
 }
 
-// No report takes these numbers from the PACS. It does take another accession number.
-bool has_other_order(const RetrievedImage& file, const imaging::DicomAttributes& source) {
-  const wire::Hl7Subject subject = create_hl7_subject(source);
+// No report takes these numbers from the PACS. It does take another accession number. A PACS may also assign its own.
+bool has_former_order(const RetrievedImage& file, const ImageQuery& query) {
+  if (!query.former_order_digests.contains(
+          compute_resend_key(Interface::kDicom, "", get_resend_identity(file.attributes)).order_digest)) {
+    return false;
+  }
+  const wire::Hl7Subject subject = create_hl7_subject(*query.source);
   const wire::Hl7Subject file_subject = create_hl7_subject(file.attributes);
   return (file_subject.accession_number().empty() || file_subject.accession_number() == subject.accession_number()) &&
          has_other_order_number(file_subject, subject);
@@ -280,8 +285,8 @@ Result<RecheckVerdict> ImageVerifier::verify_image(PacsClient& client, const Rec
     may_be_excluded = exclusion == Exclusion::kPossible;
     file_subject = files.size() == 1 ? std::optional(create_hl7_subject(files[0].attributes)) : std::nullopt;
     conflict = compare_files(files, request, query.image, config_.filter.approved_views);
-    if (!conflict && query.changes_order && !files.empty() &&
-        std::ranges::all_of(files, [&](const RetrievedImage& file) { return has_other_order(file, *query.source); })) {
+    if (!conflict && !files.empty() &&
+        std::ranges::all_of(files, [&](const RetrievedImage& file) { return has_former_order(file, query); })) {
       conflict = create_conflict("the PACS has the image with another order number");
     }
   }
@@ -334,9 +339,10 @@ ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, cons
     return {ImageState::kFailed, predecessors.get_error().message};
   }
   const wire::ImageIdentifiers image = get_image_identifiers(source);
-  const bool changes_order = std::ranges::any_of(*predecessors, [&](const RecheckedRequest& former) {
-    return former.stored.has_order_digest() && former.stored.order_digest() != request.stored.order_digest();
-  });
+  std::set<std::string> former_order_digests;
+  for (const RecheckedRequest& former : *predecessors) {
+    former_order_digests.insert(former.stored.order_digest());
+  }
   // Precedes the query, which may be slow.
   const bool may_precede_pacs =
       database_.get_time() < WallTime(WallTime::duration(request.stored.acceptance_time_us())) + kMaxCorrectionLag;
@@ -345,7 +351,7 @@ ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, cons
                                                  .source = &source,
                                                  .timeout = timeout,
                                                  .is_correction = is_correction,
-                                                 .changes_order = changes_order},
+                                                 .former_order_digests = std::move(former_order_digests)},
                                                 may_be_outdated);
   if (!verdict.is_ok()) {
     return {ImageState::kFailed, verdict.get_error().message};

@@ -47,9 +47,9 @@ struct ImageQuery {
   const imaging::DicomAttributes* source = nullptr;
   imaging::TermSet views = {imaging::kAnyTerm};  // Another one that the PACS has set gives kConflicting.
   std::chrono::seconds timeout{};
-  bool is_correction = false;              // The PACS may still index the attributes of the former version.
-  bool changes_order = false;              // It has `source`, and its order differs from that of the former version.
-  AttributeRetriever retrieve_attributes;  // For what the answers leave open.
+  bool is_correction = false;                  // The PACS may still index the attributes of the former version.
+  std::set<std::string> former_order_digests;  // With `source`: those of the versions that it supersedes.
+  AttributeRetriever retrieve_attributes;      // For what the answers leave open.
 };
 
 // Sends an IMAGE query for the image, and a STUDY query for its patient. A PACS may answer that from any instance, also
