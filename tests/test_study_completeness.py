@@ -17,6 +17,7 @@ from pydicom import Dataset, uid
 from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelGet, StudyRootQueryRetrieveInformationModelMove
 from small_models import ACCEPT_EVERY_IMAGE, compile_linear_model
 from spot_model import FINDING_FLAGS, compile_spot_model
+from test_compiler_limits import KNOWN_ISSUE, check_promise
 from test_study import list_arguments, read_rows
 from test_study_from_pacs import is_in_range
 
@@ -39,7 +40,8 @@ class ScriptedPacs:
         query, matches = event.identifier, {}
         for scan in self.scans:
             if all(is_in_range(scan.get(key, ""), query.get(key)) for key in ["StudyDate", "StudyTime"]) and all(
-                query.get(key) in (None, "", scan.get(key)) for key in [*LEVEL_UIDS.values(), "AccessionNumber"]
+                query.get(key) in (None, "", scan.get(key))
+                for key in [*LEVEL_UIDS.values(), "AccessionNumber", "Modality"]
             ):
                 matches[scan.get(LEVEL_UIDS[query.QueryRetrieveLevel])] = scan
         limit = (query.QueryRetrieveLevel == "IMAGE" and self.image_limit) or self.limit
@@ -159,17 +161,28 @@ def test_limit_that_a_split_day_shows_applies_to_series(run_pacs_study):
     assert "further series may be missing" in result.stderr
 
 
-@pytest.mark.parametrize("has_other_class", [False, True])
-def test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit(run_pacs_study, has_other_class):
-    """The study proposes no context for the CT series, whose transfer thus fails."""
+@KNOWN_ISSUE
+def test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit(run_pacs_study):
+    result = run_pacs_study(ScriptedPacs(create_series_of_one_study(4), 3), "--study-dates", DATE)
+    assert len(result.rows) == 3
+    check_promise(result.returncode == 1, "the fourth series has no row")
+
+
+@pytest.mark.parametrize("modalities", [["CR", "CR", "SR", "CR"], ["CT", "CT", "CT", "CR"]])
+def test_query_by_modality_shows_a_truncated_listing_of_series(run_pacs_study, modalities):
+    class RadiographPacs(ScriptedPacs):
+        def handle_get(self, event):
+            assert event.identifier.QueryRetrieveLevel == "IMAGE"
+            yield from super().handle_get(event)
+
     scans = create_series_of_one_study(4)
-    if has_other_class:
-        scans[1].Modality, scans[1].SOPClassUID = "CT", uid.CTImageStorage
-    result = run_pacs_study(ScriptedPacs(scans, 3), "--study-dates", DATE)
-    assert (result.returncode, len(result.rows)) == (1, 3 - has_other_class)
-    assert "sends 4 series of a study, but lists only 3" in result.stderr
-    result = run_pacs_study(ScriptedPacs(scans), "--study-dates", DATE)
-    assert (result.returncode, len(result.rows)) == (0, 4 - has_other_class), result.stderr
+    for scan, modality in zip(scans, modalities, strict=True):
+        scan.Modality = modality
+    result = run_pacs_study(RadiographPacs(scans, 3), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (1, modalities.count("CR"))
+    assert "has at least 4 series of a study, but lists only 3" in result.stderr
+    result = run_pacs_study(RadiographPacs(scans), "--study-dates", DATE)
+    assert (result.returncode, len(result.rows)) == (0, modalities.count("CR")), result.stderr
 
 
 def test_instance_may_follow_its_move_and_come_from_another_title(run_pacs_study):

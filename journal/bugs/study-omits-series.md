@@ -30,10 +30,16 @@ A reviewer of the known issues (a model) noted that last case. Of four images of
 
 - An independent tester of the compiler and `study` (a model) ended a queued transfer after its first instance, which confirmed the listing. Now each listed instance must arrive. A deflated instance hid its UIDs,
   so its series failed and its C-MOVE gave no image; its start is now inflated.
-- A study with more series than the limit, in an archive with fewer studies than that, gave the answers of a smaller archive. So a listing of several series that is the largest answer so far is compared with a retrieval
-  of its whole study. Only an archive with no more studies than that pays for it. The other modalities' classes are not proposed for C-GET, so their failed transfers are accepted if each selected series arrives.
+- A listing of several series that is the largest answer so far is repeated for each selected modality, which shows radiographs behind a truncated CT or SR series. Such a PACS gets one more query per modality.
+
+**Failed attempt.** For a study with more series than the limit, in an archive with fewer studies than that, we compared the listing with a retrieval of the whole study. That passed the test below.
+But an independent tester of the compiler and `study` (a model) broke complete studies with it: a queued C-MOVE of a CT study delayed the next radiograph beyond its timeout, and an unselected instance above 256 MiB counted as
+an unlisted series. It also still confirmed a truncated listing if the PACS ended the C-GET at a class without a context. Those cases are more common than the bug, so it was undone.
+
+**Open.** That study, if it has more series of one selected modality than the limit. Every answer to a query then equals that of a smaller archive.
 
 **Refuted.** A resumed study keeps a row if the PACS corrects one image, but still answers with the study's former patient and order. The PACS then files the image under those, and the manual promises a new row for a changed study.
 
 **Tests.** `test_truncated_images_fail_without_counts_or_a_known_limit`, `test_limit_that_a_split_day_shows_applies_to_series`, `test_partial_retrieval_of_a_series_confirms_no_listing`,
-`test_deflated_instances_show_the_completeness_of_a_series` and `test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit`.
+`test_deflated_instances_show_the_completeness_of_a_series`, `test_query_by_modality_shows_a_truncated_listing_of_series`, and the expected failure
+`test_truncated_series_fail_in_an_archive_with_fewer_studies_than_its_limit`.

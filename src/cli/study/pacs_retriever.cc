@@ -135,80 +135,54 @@ Result<std::string> PacsRetriever::retrieve_image(const PacsImage& image) {
                     *status == STATUS_MOVE_Refused_MoveDestinationUnknown ? ": it does not know --ae-title" : "");
 }
 
-bool PacsRetriever::ListingCheck::add_instance(std::string_view contents) {
-  const std::set<std::string> parent_uids =
-      find_uid_values(contents, is_study() ? DCM_StudyInstanceUID : DCM_SeriesInstanceUID);
-  const std::set<std::string> uids = find_uid_values(contents, is_study() ? DCM_SeriesInstanceUID : DCM_SOPInstanceUID);
-  if (!parent_uids.empty() && !parent_uids.contains(is_study() ? listing.study_uid : listing.series_uid)) {
-    return false;
-  }
-  bool is_listed = false;
-  for (const std::string& uid : uids) {
-    missing_uids.erase(uid);
-    is_listed |= listing.selected_uids.contains(uid) || listing.other_uids.contains(uid);
-  }
-  if (!is_listed) {
-    unlisted_uids.insert(uids.empty() ? "" : *uids.begin());
-  }
-  return true;
-}
-
-Status PacsRetriever::ListingCheck::get_verdict() const {
-  const char* members = is_study() ? "series of a study" : "images of a series";
-  const size_t listed_count = listing.selected_uids.size() + listing.other_uids.size();
-  if (!unlisted_uids.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition, "the PACS sends {} {}, but lists only {}; raise its limit",
-                      listed_count + unlisted_uids.size(), members, listed_count);
+Status PacsRetriever::SeriesCheck::get_verdict() const {
+  if (has_unlisted_instance) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the PACS sends {} images of a series, but lists only {}; raise its limit", instance_count,
+                      listed_uids.size());
   }
   return missing_uids.empty() ? Status()
                               : make_error(ErrorCode::kFailedPrecondition,
-                                           "the PACS counts no {}, and their retrieval lacks {} of the {} that it "
-                                           "lists, so that listing may be truncated",
-                                           members, missing_uids.size(), listed_count);
+                                           "the PACS counts no images of a series, and their retrieval lacks {} of the "
+                                           "{} that it lists, so that listing may be truncated",
+                                           missing_uids.size(), listed_uids.size());
 }
 
-Status PacsRetriever::check_listing(const UnconfirmedListing& listing) {
-  TWINFER_RETURN_IF_ERROR(propose_storage_class(listing.sop_class_uid));
-  const bool is_study = listing.series_uid.empty();
-  const std::string subject = is_study ? "study " + listing.study_uid : "series " + listing.series_uid;
-  gateway::QueryKeys keys = {{DCM_StudyInstanceUID, listing.study_uid}};
-  if (!is_study) {
-    keys.emplace_back(DCM_SeriesInstanceUID, listing.series_uid);
-  }
+Status PacsRetriever::check_series(const PacsImage& image, std::set<std::string> listed_uids) {
+  TWINFER_RETURN_IF_ERROR(propose_storage_class(image.sop_class_uid));
+  const std::string& study_uid = image.uids.study_instance_uid;
+  const std::string& series_uid = image.uids.series_instance_uid;
   std::unique_lock lock(mutex_);
-  const ListingCheck& check = listing_checks_[subject] = {listing};
+  const SeriesCheck& check = series_checks_[series_uid] = {std::move(listed_uids)};
   lock.unlock();
-  const Result<Uint16> status = send_retrieval(is_study ? "STUDY" : "SERIES", keys);
+  const Result<Uint16> status =
+      send_retrieval("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, series_uid}});
   lock.lock();
-  // The classes of the other modalities are not proposed, so their transfers fail.
-  const bool has_succeeded =
-      status.is_ok() &&
-      (*status == STATUS_Success ||
-       (!listing.other_uids.empty() && (*status == STATUS_GET_Warning_SubOperationsCompleteOneOrMoreFailures ||
-                                        *status == STATUS_GET_Refused_OutOfResourcesSubOperations)));
+  const bool has_succeeded = status.is_ok() && *status == STATUS_Success;
   if (has_succeeded && options_.move_address && !check.missing_uids.empty()) {
     return {};
   }
   Status verdict = check.get_verdict();
-  listing_checks_.erase(subject);
+  series_checks_.erase(series_uid);
   TWINFER_RETURN_IF_ERROR(status);
-  return has_succeeded ? verdict
-                       : make_error(ErrorCode::kFailedPrecondition,
-                                    "the PACS returns no count, and has ended the retrieval of {} with status {:04X}, "
-                                    "so its listing may be truncated",
-                                    subject, *status);
+  return has_succeeded
+             ? verdict
+             : make_error(ErrorCode::kFailedPrecondition,
+                          "the PACS counts no images, and has ended a series' retrieval with status {:04X}, so "
+                          "its listing may be truncated",
+                          *status);
 }
 
-std::map<std::string, Status> PacsRetriever::finish_listing_checks() {
+std::map<std::string, Status> PacsRetriever::finish_series_checks() {
   std::unique_lock lock(mutex_);
-  const auto is_undecided = [](const auto& entry) { return entry.second.unlisted_uids.empty(); };
+  const auto is_undecided = [](const auto& entry) { return !entry.second.has_unlisted_instance; };
   // An unlisted instance may be the last one, and as late as any other.
-  while (std::ranges::any_of(listing_checks_, is_undecided) &&
+  while (std::ranges::any_of(series_checks_, is_undecided) &&
          instance_arrival_.wait_for(lock, options_.store_timeout) == std::cv_status::no_timeout) {
   }
   std::map<std::string, Status> verdicts;
-  for (const auto& [subject, check] : listing_checks_) {
-    verdicts[subject] = check.get_verdict();
+  for (const auto& [series_uid, check] : series_checks_) {
+    verdicts[series_uid] = check.get_verdict();
   }
   return verdicts;
 }
@@ -228,8 +202,9 @@ bool PacsRetriever::add_instance(Result<std::string> file) {
   const std::optional<std::string> dataset = inflate_dataset(file_contents);
   const std::string_view contents = dataset ? *dataset : file_contents;
   const std::scoped_lock lock(mutex_);
-  const std::set<std::string> instance_uids =
-      options_.move_address ? find_uid_values(contents, DCM_SOPInstanceUID) : std::set<std::string>();
+  const std::set<std::string> instance_uids = options_.move_address || !series_checks_.empty()
+                                                  ? find_uid_values(contents, DCM_SOPInstanceUID)
+                                                  : std::set<std::string>();
   // A late instance of an earlier C-MOVE is not this one's. Only a decoder process parses it, and checks the UID again.
   const bool is_requested =
       instances_ && (!options_.move_address || !file.is_ok() ||
@@ -243,14 +218,18 @@ bool PacsRetriever::add_instance(Result<std::string> file) {
     return true;
   }
   // A PACS that queues its transfers may stop at a refusal.
-  bool is_checked = false;
-  for (auto& [subject, check] : listing_checks_) {
-    is_checked |= check.add_instance(contents);
+  for (const std::string& series_uid : find_uid_values(contents, DCM_SeriesInstanceUID)) {
+    if (const auto entry = series_checks_.find(series_uid); entry != series_checks_.end()) {
+      SeriesCheck& check = entry->second;
+      ++check.instance_count;
+      std::erase_if(check.missing_uids, [&](const std::string& uid) { return instance_uids.contains(uid); });
+      check.has_unlisted_instance |=
+          std::ranges::none_of(instance_uids, [&](const std::string& uid) { return check.listed_uids.contains(uid); });
+      instance_arrival_.notify_one();
+      return true;
+    }
   }
-  if (is_checked) {
-    instance_arrival_.notify_one();
-  }
-  return is_repeated || is_checked;
+  return is_repeated;
 }
 
 gateway::StoreOutcome PacsRetriever::submit_instance(std::string_view file_contents, const gateway::Claimant&,

@@ -32,22 +32,20 @@ class PacsRetriever final : gateway::InstanceReceiver {
   Result<gateway::QueryAnswer> send_query(const char* level, const gateway::QueryKeys& keys);
   // The image's file.
   Result<std::string> retrieve_image(const PacsImage& image);
-  // Retrieves the series or study, to which no limit for queries applies, and discards it. Fails unless that gives each
-  // selected member and no unlisted one. A PACS that queues its transfers sends them later: see
-  // finish_listing_checks().
-  Status check_listing(const UnconfirmedListing& listing);
-  // Awaits the queued transfers of check_listing(). By "series UID" or "study UID".
-  std::map<std::string, Status> finish_listing_checks();
+  // Retrieves `image`'s series, to which no limit for queries applies, and discards it. Fails unless that gives exactly
+  // the `listed_uids`. A PACS that queues its transfers sends them later: see finish_series_checks().
+  Status check_series(const PacsImage& image, std::set<std::string> listed_uids);
+  // Awaits the queued transfers of check_series(). By Series Instance UID.
+  std::map<std::string, Status> finish_series_checks();
 
  private:
-  struct ListingCheck {
-    UnconfirmedListing listing;
-    std::set<std::string> missing_uids = listing.selected_uids;  // Those that retrieve_image() takes do not count.
-    std::set<std::string> unlisted_uids;
+  struct SeriesCheck {
+    std::set<std::string> listed_uids;
+    // These two count no instance that retrieve_image() has taken.
+    std::set<std::string> missing_uids = listed_uids;
+    size_t instance_count = 0;
+    bool has_unlisted_instance = false;
 
-    bool is_study() const { return listing.series_uid.empty(); }
-    // Returns whether the instance may belong to the series or study.
-    bool add_instance(std::string_view contents);
     Status get_verdict() const;
   };
 
@@ -71,7 +69,7 @@ class PacsRetriever final : gateway::InstanceReceiver {
   std::condition_variable instance_arrival_;
   std::string requested_uid_;                                  // Of the last retrieval.
   std::optional<std::vector<Result<std::string>>> instances_;  // During a retrieval.
-  std::map<std::string, ListingCheck> listing_checks_;         // The unfinished ones.
+  std::map<std::string, SeriesCheck> series_checks_;           // The unfinished ones, by Series Instance UID.
 
   gateway::AccessLog access_log_{{}};
   prometheus::Registry metrics_;

@@ -217,6 +217,26 @@ Status check_listing(const QuerySender& send_query, const QueryMatches& matches,
   return {};
 }
 
+// A query by Modality has fewer matches, and so can show what a truncated listing of all `series` lacks. Adds those.
+Status add_unlisted_series(const QuerySender& send_query, const std::string& study_uid,
+                           const imaging::TermSet& modalities, QueryMatches& series) {
+  for (const std::string& modality : modalities) {
+    Result<QueryMatches> matches =
+        find_all_matches(send_query, "SERIES",
+                         {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, modality}});
+    if (!matches.is_ok()) {
+      return matches.get_error().code == ErrorCode::kFailedPrecondition ? Status() : matches.get_error();
+    }
+    for (std::unique_ptr<DcmDataset>& match : *matches) {
+      const auto get_uid = [](const auto& dataset) { return get_string(*dataset, DCM_SeriesInstanceUID); };
+      if (std::ranges::count(series, get_uid(match), get_uid) == 0) {
+        series.push_back(std::move(match));
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status find_studies_by_date(const QuerySender& send_query, const std::string& date, bool assumes_study_times,
@@ -274,19 +294,28 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
   }
   TWINFER_ASSIGN_OR_RETURN(const QueryMatches studies, std::move(study_answer));
   TWINFER_ASSIGN_OR_RETURN(
-      const QueryMatches series,
+      QueryMatches series,
       find_with_count("SERIES", {{DCM_StudyInstanceUID, study_uid}, {DCM_SeriesInstanceUID, ""}, {DCM_Modality, ""}},
                       DCM_NumberOfSeriesRelatedInstances));
   const auto get_date = [&] { return studies.empty() ? "" : get_study_date(*studies[0]); };
   const std::string series_count = studies.empty() ? "" : get_string(*studies[0], DCM_NumberOfStudyRelatedSeries);
   StudyListing listing = {.completeness = check_listing(send_query, series, "series", series_count, get_date, limit)};
-  UnconfirmedListing study = {study_uid};
+  if (const size_t listed_count = series.size(); listing.completeness.is_ok() &&
+                                                 parse_declared_count(series_count) == 0 &&
+                                                 listed_count >= std::max<size_t>(limit.max_match_count, 2)) {
+    TWINFER_RETURN_IF_ERROR(add_unlisted_series(send_query, study_uid, modalities, series));
+    if (series.size() > listed_count) {
+      listing.completeness =
+          make_error(ErrorCode::kFailedPrecondition,
+                     "the PACS has at least {} series of a study, but lists only {}; raise its limit", series.size(),
+                     listed_count);
+    }
+  }
   for (const std::unique_ptr<DcmDataset>& match : series) {
     const std::string series_uid = get_string(*match, DCM_SeriesInstanceUID);
     const std::string modality = absl::AsciiStrToUpper(get_string(*match, DCM_Modality));
     if (!modality.empty() && !imaging::contains_any_term(modalities, {modality})) {
       listing.skipped_series[series_uid] = modality;
-      study.other_uids.insert(series_uid);
       continue;
     }
     TWINFER_ASSIGN_OR_RETURN(const QueryMatches instances, find_all_matches(send_query, "IMAGE",
@@ -300,13 +329,10 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
           check_listing(send_query, instances, "images of a series", declared_count, get_date, limit);
     }
     if (parse_declared_count(declared_count) == 0 && instances.size() >= std::max<size_t>(limit.max_image_count, 2)) {
-      UnconfirmedListing& unconfirmed = listing.unconfirmed_listings.emplace_back(
-          UnconfirmedListing{study_uid, series_uid, get_string(*instances[0], DCM_SOPClassUID)});
       for (const std::unique_ptr<DcmDataset>& instance : instances) {
-        unconfirmed.selected_uids.insert(get_string(*instance, DCM_SOPInstanceUID));
+        listing.unconfirmed_series[series_uid].insert(get_string(*instance, DCM_SOPInstanceUID));
       }
     }
-    (instances.empty() ? study.other_uids : study.selected_uids).insert(series_uid);
     limit.max_image_count = std::max(limit.max_image_count, instances.size());
     for (const std::unique_ptr<DcmDataset>& instance : instances) {
       listing.images.push_back(
@@ -317,13 +343,6 @@ Result<StudyListing> list_study_images(const QuerySender& send_query, const std:
       }
     }
   }
-  // Only an archive with no more studies than this one has series gives no larger answer.
-  if (parse_declared_count(series_count) == 0 &&
-      series.size() >= std::max<size_t>({limit.max_match_count, limit.max_series_count, 2})) {
-    study.sop_class_uid = listing.images.empty() ? "" : listing.images[0].sop_class_uid;
-    listing.unconfirmed_listings.push_back(std::move(study));
-  }
-  limit.max_series_count = std::max(limit.max_series_count, series.size());
   return listing;
 }
 

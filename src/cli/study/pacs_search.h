@@ -18,8 +18,7 @@ struct PacsImage {
 struct AnswerLimit {
   size_t max_match_count = 0;  // The limit is not below it.
   bool is_exact = false;
-  size_t max_image_count = 0;   // The limit for a series' images, which may be another one, is not below it.
-  size_t max_series_count = 0;  // Of a study's listing.
+  size_t max_image_count = 0;  // The limit for a series' images, which may be another one, is not below it.
 };
 
 // These add Study Instance UIDs to `study_uids`, also if they then fail because some may be missing.
@@ -31,20 +30,12 @@ Status find_studies_by_date(const QuerySender& send_query, const std::string& da
 Status find_studies_by_accession_number(const QuerySender& send_query, const std::string& accession_number,
                                         AnswerLimit& limit, std::set<std::string>& study_uids);
 
-// A series' instances, or a study's series, that neither a count nor a larger answer confirms.
-struct UnconfirmedListing {
-  std::string study_uid;
-  std::string series_uid;               // Empty for a study's listing.
-  std::string sop_class_uid;            // Of a listed image, if the PACS returns it.
-  std::set<std::string> selected_uids;  // The instances, or the series with a selected image.
-  std::set<std::string> other_uids;     // The study's other series.
-};
-
 struct StudyListing {
   std::vector<PacsImage> images;
   std::map<std::string, std::string> skipped_series;  // Their modalities, by Series Instance UID.
   Status completeness;                                // An error if the PACS has truncated a listing.
-  std::vector<UnconfirmedListing> unconfirmed_listings;
+  // By Series Instance UID: the instances of each listing that neither a count nor a larger listing confirms.
+  std::map<std::string, std::set<std::string>> unconfirmed_series;
 };
 
 // Of the series whose Modality is in `modalities`, or is not returned. A listing is checked against the PACS's own

@@ -134,8 +134,8 @@ class PacsStudyRun {
       std::ranges::generate(threads, [this] { return std::jthread([this] { run_worker(); }); });
     }
     if (scorer_.is_running()) {
-      for (const auto& [subject, verdict] : retriever_.finish_listing_checks()) {
-        check_search(subject, verdict);
+      for (const auto& [series_uid, verdict] : retriever_.finish_series_checks()) {
+        check_search("series " + series_uid, verdict);
       }
     }
     const size_t absent_count = count_absent_images();
@@ -231,9 +231,11 @@ class PacsStudyRun {
       }
     }
     TWINFER_RETURN_IF_ERROR(listing.completeness);
-    for (const UnconfirmedListing& unconfirmed : listing.unconfirmed_listings) {
-      TWINFER_RETURN_IF_ERROR(run_retrieval<bool>(unconfirmed.selected_uids.size(), [&]() -> Result<bool> {
-        TWINFER_RETURN_IF_ERROR(retriever_.check_listing(unconfirmed));
+    for (const auto& series : listing.unconfirmed_series) {
+      const auto image = std::ranges::find(listing.images, series.first,
+                                           [](const PacsImage& listed) { return listed.uids.series_instance_uid; });
+      TWINFER_RETURN_IF_ERROR(run_retrieval<bool>(series.second.size(), [&]() -> Result<bool> {
+        TWINFER_RETURN_IF_ERROR(retriever_.check_series(*image, series.second));
         return true;
       }));
     }
