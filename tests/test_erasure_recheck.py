@@ -4,6 +4,7 @@ import json
 
 import pytest
 from conftest import wait_until
+from harness.dicom_peers import reserve_port
 from mock_pacs import SUCCESS
 from pydicom import uid
 from spool_operations import SKIPPED, send_scan
@@ -95,6 +96,50 @@ def test_erasure_after_a_delivered_correction_needs_no_pacs(site):
     with reject_associations(site.gateway.pacs):
         response = erase_patient(site, "RENAMED")
     assert (response.status, response.json.get("request_count")) == (200, 2)
+
+
+def test_erasure_waits_for_an_early_correction_of_the_pixels(site):
+    scan = site.send_first_image(PatientID="PIXELS")
+    site.queue_image(correction := change_scan(scan, PixelData=site.create_image("negative").PixelData))
+    assert erase_patient(site, "PIXELS").status == 503
+    site.release_image(correction)
+    wait_until(lambda: erase_patient(site, "PIXELS").status == 200, 120)
+
+
+class LostRetractionError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostRetractionError, reason="no recheck shows whether the PACS has that version")
+def test_erasure_waits_for_a_refused_correction_within_the_study(site):
+    scan = site.send_first_image(PatientID="KNEE")
+    site.index.receives_sent_images = False
+    status = send_scan(site.gateway, change_scan(scan, BodyPartExamined="KNEE"))
+    site.index.receives_sent_images = True
+    assert status == SKIPPED
+    if erase_patient(site, "KNEE").status == 200 and not site.receiver.find_retractions(scan):
+        raise LostRetractionError
+
+
+def test_resend_that_only_the_filter_refuses_blocks_no_erasure(site):
+    scan = site.send_first_image(PatientID="FILTERED", ViewPosition="PA")
+    site.restart_gateway(r"\[dicom\]\n", '[dicom]\nviews = ["AP"]\n')
+    try:
+        assert send_scan(site.gateway, scan) == SKIPPED
+        wait_until(lambda: erase_patient(site, "FILTERED").status == 200, 60)
+    finally:
+        site.restart_gateway(r"views = .*\n", "")
+
+
+def test_result_that_never_left_blocks_no_erasure(site):
+    site.restart_gateway(f":{site.receiver.port}", f":{(closed_port := reserve_port())}")
+    try:
+        site.gateway.store_scans([scan := site.create_image("positive", PatientID="UNSENT")])
+        site.gateway.pacs.wait_for_report(scan, 120)
+        site.queue_image(change_scan(scan, PatientID="SUCCESSOR"))
+        assert erase_patient(site, "UNSENT").status == 200
+    finally:
+        site.restart_gateway(f":{closed_port}", f":{site.receiver.port}")
 
 
 def test_erasure_of_an_uncorrected_result_needs_no_pacs(site):

@@ -15,11 +15,12 @@ An independent tester of the connectors (a model) saw the same loss when the gat
 | The result's image | The wait ends |
 |---|---|
 | Is corrected to another patient, outdated, or absent within the tolerance | With a successful recheck. These requests are rechecked first |
-| Has a correction whose message waits, unless it is erased too and has the same patient, study and accession number | With that message, or its drop |
-| Has a refused correction, and the PACS has the original | When the PACS adopts it, or the original is sent again |
+| Has a correction whose message waits, unless it is erased too and has the same patient, study, accession number and pixels | With that message, or its drop |
+| Has a refused correction in another study, and the PACS has the original | When the PACS adopts it, or the original is sent again |
 
 The first version demanded a recheck after any correction, and stopped at an erased successor. A further tester (a model) showed that a patient with 24 results and a slow PACS
-could then never be erased, and that three kinds of early correction were still missed.
+could then never be erased, and that three kinds of early correction were still missed. The second waited after any refused version. A third tester (a model) showed that this blocked the erasure until
+the expiry if the PACS had that version and it contradicted no result, as after a change of the filter or the model. It also waited for results that had never left.
 
 | Option | Why it lost |
 |---|---|
@@ -28,6 +29,6 @@ could then never be erased, and that three kinds of early correction were still 
 
 **Cost.** Such an erasure waits for the PACS, at most until its request expires.
 
-**Left.** A correction of only the pixels or the placer number, which is erased with its original before the PACS has it, gets no retraction.
+**Left.** An erasure before the PACS has a refused correction within the study, or a correction of only the placer number, loses the retraction. A stored time of the correction would allow a bounded wait.
 
 **Test.** `tests/test_erasure_recheck.py`.

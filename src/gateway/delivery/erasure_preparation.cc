@@ -1,5 +1,6 @@
 #include "gateway/delivery/erasure_preparation.h"
 
+#include "gateway/spool/request_changes.h"
 #include "gateway/spool/retraction_queue.h"
 
 namespace twinfer::gateway {
@@ -67,17 +68,18 @@ Status add_confirmed_former_versions(DeliveryService& delivery_service, SpoolDat
   return add_former_versions(database, std::vector(former_ids.begin(), former_ids.end()), matches);
 }
 
-// Null unless the request has an HL7 result whose retraction is not yet queued or sent.
-const wire::SpooledRequest* find_unretracted_result(const std::optional<RequestRow>& row) {
+// Null unless the receiver may have the request's HL7 result, and its retraction is not yet queued or sent.
+const wire::SpooledRequest* find_unretracted_result(Transaction& transaction, const std::optional<RequestRow>& row) {
   const wire::Delivery* delivery = row && row->stored ? find_delivery(*row->stored, kHl7Destination) : nullptr;
-  return delivery != nullptr && delivery->former_order_mask() % 2 == 0 && !row->stored->recheck().is_retracted()
+  return delivery != nullptr && may_have_reached_destination(*delivery, may_lack_transmissions(transaction, *row)) &&
+                 delivery->former_order_mask() % 2 == 0 && !row->stored->recheck().is_retracted()
              ? &*row->stored
              : nullptr;
 }
 
 // Whether the spool has evidence against the result that no recheck has judged.
 bool needs_verdict(Transaction& transaction, const std::optional<RequestRow>& row) {
-  const wire::SpooledRequest* stored = find_unretracted_result(row);
+  const wire::SpooledRequest* stored = find_unretracted_result(transaction, row);
   if (stored == nullptr || stored->recheck().is_orphaned()) {
     return stored != nullptr && stored->recheck().first_absence_us() != 0;
   }
@@ -90,16 +92,18 @@ bool needs_verdict(Transaction& transaction, const std::optional<RequestRow>& ro
 // The PACS may still adopt a correction that the gateway has received, and the result is then wrong.
 Status check_no_awaited_correction(Transaction& transaction, RequestId id, const std::set<std::string>& erased_ids) {
   const std::optional<RequestRow> row = load_row(transaction, id.to_bytes());
-  const wire::SpooledRequest* stored = find_unretracted_result(row);
+  const wire::SpooledRequest* stored = find_unretracted_result(transaction, row);
   if (stored == nullptr) {
     return {};
   }
-  if (stored->is_image_outdated() && stored->superseding_id().empty() && !stored->recheck().is_orphaned() &&
-      stored->recheck().review_digest().empty()) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the HL7 result of request {} may need a retraction, but the PACS does not have its refused "
-                      "correction; repeat the erasure once it does, or send the PACS's image again",
-                      id.to_hex());
+  // A refused version in the same study may be the one that the PACS has just confirmed.
+  if (stored->is_image_outdated() && !stored->correction_study_uid().empty() && stored->superseding_id().empty() &&
+      !stored->recheck().is_orphaned() && stored->recheck().review_digest().empty()) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the HL7 result of request {} may need a retraction, since a refused correction is in another study; "
+        "repeat the erasure once the PACS has removed the original, or send the original again",
+        id.to_hex());
   }
   const wire::ImageIdentifiers& image = row.value().get_image();
   for (const RequestRow& successor : load_successors(transaction, row.value())) {
@@ -107,9 +111,10 @@ Status check_no_awaited_correction(Transaction& transaction, RequestId id, const
     if (successor.reports.contains(std::string(kHl7Destination)) &&
         (!erased_ids.contains(successor.id) || has_other_patient(image, correction) ||
          image.study_instance_uid() != correction.study_instance_uid() ||
-         image.accession_number() != correction.accession_number())) {
+         image.accession_number() != correction.accession_number() ||
+         stored->input_checksum() != successor.stored.value().input_checksum())) {
       return make_error(ErrorCode::kUnavailable,
-                        "an HL7 result may need a retraction, but its correction, request {0:02x}, awaits the PACS; "
+                        "an HL7 result may need a retraction, and its correction, request {0:02x}, is undelivered; "
                         "repeat the erasure once it is delivered, or call POST /v1/reports/{0:02x}/drop",
                         fmt::join(model::view_as_bytes(successor.id), ""));
     }
