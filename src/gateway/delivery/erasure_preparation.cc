@@ -135,7 +135,8 @@ Status decide_retractions(DeliveryService& delivery_service, SpoolDatabase& data
       undecided_ids.insert(request.id);
     }
   }
-  std::ranges::stable_partition(requests, [&](const auto& request) { return undecided_ids.contains(request.id); });
+  std::stable_partition(requests.begin(), requests.end(),
+                        [&](const auto& request) { return undecided_ids.contains(request.id); });
   std::set<std::string> erased_ids;
   std::ranges::transform(matches.list_request_ids(), std::inserter(erased_ids, erased_ids.end()), &RequestId::to_bytes);
   for (const RecheckedRequest& request :
