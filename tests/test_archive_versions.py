@@ -261,10 +261,13 @@ def test_result_of_an_earlier_release_is_retracted_after_an_ineligible_correctio
     assert list_notes(gateway, unchanged) == []
 
 
-def test_lossy_copy_of_an_earlier_release_gets_its_report(earlier_gateway, twinfer_binary):
-    gateway, scan = earlier_gateway, create_patient_scan()
+@pytest.mark.parametrize("names", [["Elm^Ann"], ["Alder^Ann", "Elm^Ann"]], ids=["original", "correction"])
+def test_lossy_copy_of_an_earlier_release_gets_its_report(earlier_gateway, twinfer_binary, names):
+    gateway, scan = earlier_gateway, create_patient_scan(PatientName=names[-1])
     gateway.pacs.index.receives_sent_images = False
-    submit_scan(gateway, change_scan(scan, PixelData=create_scan().PixelData, LossyImageCompression="01"))
+    lossy_copy = change_scan(scan, PixelData=create_scan().PixelData, LossyImageCompression="01")
+    for name in names:
+        submit_scan(gateway, change_scan(lossy_copy, PatientName=name))
     upgrade_gateway(gateway, twinfer_binary)
     gateway.pacs.index.add_instances(scan)
     gateway.pacs.wait_for_report(scan, 120)

@@ -13,7 +13,8 @@ its predecessor's other order numbers, which a report cannot take from the PACS.
 **Why the first wait ends.** A repeated original has the same evidence, and so has a PACS that keeps its own values. Their reports would otherwise need a person. If the PACS gets the correction
 later, a recheck raises `copy_orphaned` for the accession number. A later name is like any other update after a delivery.
 
-**Cost.** Those two cases wait for the first attempt after those 30 s, which an independent tester (a model) measured at up to 59 s, also with a STAT result. The repeated original of a placer order becomes overdue, like one with other pixels. One more read per attempt of a correction.
+**Cost.** Those two cases wait for 30 s, also with a STAT result. The backoff first made that up to 59 s (`correction_waits_twice_its_limit`, by an independent tester, a model), so the wait's end now
+bounds the delay (`CauseWithAnEndBoundsTheDelay`). The repeated original of a placer order becomes overdue, like one with other pixels. One more read per attempt of a correction.
 
 The first version waited for any other number, so a PACS that assigns its own withheld each correction (`coerced_order_number_withholds_correction`, by an independent tester, a model).
 Now the second of two repeated former versions is sent, since the PACS has neither its order nor its predecessor's.

@@ -22,6 +22,7 @@ The digests now include the model's name and the descriptive attributes. Without
 Asking the PACS first: the sender would wait for that query, or the identifiers would have to be stored.
 
 **Cost.** One more query in the transaction of each refused instance, and a second document per expired result. A delayed former version that is ineligible raises a needless alert.
+A note cannot find the document under the exposure time, so a later correction of the rejected image raises a second alert.
 `ExpiredReport` has the new optional field `model_digest`.
 
 An independent tester of the change (a model) showed that the former patient's late note asked for the removal of a corrected image's right result (`former_patients_note_alerts_right_result`).

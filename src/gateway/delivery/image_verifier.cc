@@ -49,10 +49,10 @@ std::optional<ImageVerdict> compare_file(const RetrievedImage& file, const Reche
                                          const wire::ImageIdentifiers& image,
                                          const imaging::ApprovedViews& approved_views) {
   const wire::ImageIdentifiers retrieved = get_image_identifiers(file.attributes);
-  // Release 0.3.0 did not store whether an image was lossy, so only another version of it explains other pixels.
+  // Release 0.3.0 did not store whether an image was lossy, so only a later version of it explains other pixels.
   const wire::SpooledRequest& stored = request.stored;
   const bool is_comparable = !stored.origin().identifiers().content_tags().empty() || stored.is_image_outdated() ||
-                             !stored.superseding_id().empty() || !stored.superseded_ids().empty();
+                             !stored.superseding_id().empty();
   if (is_comparable && !retrieved.is_lossy() && !image.is_lossy() && !file.input_checksum.empty() &&
       !request.stored.input_checksum().empty() && file.input_checksum != request.stored.input_checksum()) {
     return ImageVerdict{.state = ImageState::kConflicting,
@@ -344,8 +344,8 @@ ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, cons
     former_order_digests.insert(former.stored.order_digest());
   }
   // Precedes the query, which may be slow.
-  const bool may_precede_pacs =
-      database_.get_time() < WallTime(WallTime::duration(request.stored.acceptance_time_us())) + kMaxCorrectionLag;
+  const Duration remaining_lag =
+      WallTime(WallTime::duration(request.stored.acceptance_time_us())) + kMaxCorrectionLag - database_.get_time();
   Result<RecheckVerdict> verdict = verify_image(client, request,
                                                 {.image = image,
                                                  .source = &source,
@@ -356,11 +356,13 @@ ImageVerdict ImageVerifier::verify_report(PacsClient& client, RequestId id, cons
   if (!verdict.is_ok()) {
     return {ImageState::kFailed, verdict.get_error().message};
   }
-  if (verdict->state == ImageState::kPresent && may_precede_pacs &&
+  if (verdict->state == ImageState::kPresent && remaining_lag > Duration() &&
       std::ranges::any_of(*predecessors, [&](const RecheckedRequest& former) {
         return reverts_correction(*verdict->study, image, former.stored.origin().identifiers());
       })) {
-    return create_conflict("the PACS has the image's former name, birth date or accession number");
+    return {.state = ImageState::kConflicting,
+            .cause = "the PACS has the image's former name, birth date or accession number",
+            .max_delay = remaining_lag};
   }
   if (verdict->copies.may_be_original) {
     return create_conflict("the PACS has the image's exposure under another patient too");

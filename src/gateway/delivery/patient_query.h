@@ -32,6 +32,7 @@ struct ImageVerdict {
   bool has_other_pixels = false;        // Without `has_image`: the instance is there, under its patient.
   imaging::DicomAttributes attributes;  // What the IMAGE matches have.
   std::string accession_number;         // In UTF-8. The image's, or else its study's. Empty if the PACS returns none.
+  std::optional<Duration> max_delay;    // For a report: `cause` ends by then.
 };
 
 inline InstanceUids get_instance_uids(const wire::ImageIdentifiers& image) {

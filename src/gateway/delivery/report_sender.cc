@@ -300,7 +300,8 @@ Status ReportSender::defer_report(const LeasedReport& report, const ImageVerdict
   spdlog::log(verdict.state == ImageState::kAbsent ? spdlog::level::info : spdlog::level::warn,
               "the report of request {} waits: {} (for {})", report.record.id.to_hex(), verdict.cause,
               destination_.name);
-  return queue_.defer_report(report, verdict.cause, unverified_alert_delay_);
+  return queue_.defer_report(report, verdict.cause, unverified_alert_delay_, /*has_delay=*/true,
+                             verdict.max_delay.value_or(ReportQueue::kMaxRetryDelay));
 }
 
 void ReportSender::count_attempt(const char* outcome) {

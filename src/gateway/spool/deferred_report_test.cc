@@ -92,5 +92,17 @@ TEST_F(DeferredReportTest, OnlyItsOwnReleaseSkipsTheQueryAndALaterHoldRevokesTha
   EXPECT_EQ(reports.release_hold(id, {}, /*skips_query=*/true).get_error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(DeferredReportTest, CauseWithAnEndBoundsTheDelay) {
+  add_report();
+  for (int count = 0; count < 8; ++count) {
+    defer_report();
+    advance_clock(1min);
+  }
+  ASSERT_TRUE(spool_->get_reports().defer_report(claim_report().value(), "early", 1h, /*has_delay=*/true, 2s).is_ok());
+  EXPECT_FALSE(claim_report());
+  advance_clock(2s);
+  EXPECT_TRUE(claim_report());
+}
+
 }  // namespace
 }  // namespace twinfer::gateway

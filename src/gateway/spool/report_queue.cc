@@ -382,7 +382,7 @@ Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view ca
 }
 
 Status ReportQueue::defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay,
-                                 bool has_delay) {
+                                 bool has_delay, Duration max_delay) {
   return end_attempt(
       report, "", [&](Transaction& transaction, RequestRow& row, wire::Delivery& delivery, ReportColumns& columns) {
         const uint64_t now_us = transaction.get_clock_us();
@@ -394,8 +394,8 @@ Status ReportQueue::defer_report(const LeasedReport& report, std::string_view ca
         const uint64_t alert_time_us = delivery.first_deferral_us() + to_microseconds(alert_delay);
         const bool is_overdue = now_us >= alert_time_us;
         const uint64_t due_us =
-            std::min(compute_retry_time_us(transaction, kMinDeferralDelay, delivery.deferral_count()),
-                     is_overdue ? kNeverUs : alert_time_us);
+            std::min({compute_retry_time_us(transaction, kMinDeferralDelay, delivery.deferral_count()),
+                      now_us + to_microseconds(max_delay), is_overdue ? kNeverUs : alert_time_us});
         const uint64_t undelayed_us = is_overdue ? now_us : report.due_us;
         schedule_retry(columns, row.stored.value().skips_query() || !has_delay ? undelayed_us : due_us,
                        fmt::format("{}{}", is_overdue ? kOverduePrefix : "", cause));

@@ -105,8 +105,10 @@ class ReportQueue {
   Status mark_refused(const LeasedReport& report, std::string_view cause);
   // The PACS has not confirmed the report's image. The report is overdue from the first deferral that follows an
   // uninterrupted series of them by `alert_delay`. `cause` holds no patient identifier. Without `has_delay`, the
-  // report keeps its position in the queue until it is overdue, and its next delay does not grow.
-  Status defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay, bool has_delay = true);
+  // report keeps its position in the queue until it is overdue, and its next delay does not grow. `max_delay` bounds
+  // this delay, for a cause that ends by then.
+  Status defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay, bool has_delay = true,
+                      Duration max_delay = kMaxRetryDelay);
   // Counts no refusal, as after a failure to associate. The report is due again after `delay`, or else first.
   // `outage` is the cause of such a failure.
   Status release_report(const LeasedReport& report, Duration delay = {}, std::string_view outage = {});
