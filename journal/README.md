@@ -209,6 +209,7 @@ mechanism's formulas and rules.
 - [The record checker, and why the earlier promise check stays](record-checker.md)
 - [The promises that the record checker cites](record-promises.md)
 - [Runs of the record checker](record-runs.md)
+- [Power losses of gateways and databases in 0.4.0](power-loss-check.md)
 - [Promises that had become weaker](restored-promises.md)
 - [Gateway and database failover on separate machines](gateway-failover.md)
 - [Which test covers each fault of 0.1.0](fault-coverage.md)

@@ -42,3 +42,22 @@ The earlier policy did not run on these seeds, so it is not known which of the f
 
 CI runs seed 8 of `...WaitsBehindNewRequests` and seed 10 of `ThreeTimesCapacity...` as expected failures.
 The failing seeds move with the product: at c1d1eafb, the first passes on 4 and 14, and has a 90th percentile of 11.8 s on 8. `HasTheBundles...` now passes on seeds 1 to 15, so it has no expected failure.
+
+## All tests, at the end of 0.4.0
+
+`bench/faults/run_test_seeds.py` ran its 121 tests on seeds 0 to 15, once, on e3b37d6c. 111 pass on each seed. **Ten do not, so CI's seeds flatter them.** No limit or workload changed, and no fix was tried.
+
+| Test | Failing seeds | The failure that was examined |
+|---|---|---|
+| `FloodOfSlowLinksLeavesTheOtherHospitalsTimely` | **14 of 16** | A p99 of 3.4 s |
+| `NewScansOfFewPairsAreTimelyBesideTheBacklogOfAMinutesCut` | **11 of 16** | A p99 of 3.5 s, and 16.8 s for the slowest scan |
+| `ItsFloodLeavesTheBundlesOfAnotherHospitalsStudy` | 1, 4, 11, 12, 14 | 156 of 160 scans are timely |
+| `NoRequestExpiresWhileTwoOfThreePairsAreDown...` | 12, 14 | 4 requests expire |
+| `NoRequestExpiresAfterACutOfTwoThirdsOfItsDeadline` | 12 | |
+| `AThirdOfThePairsIsLostAtThePeak` | 11 | |
+| `FaultEveryTwentySecondsKeepsTheTail`, without dealers | 7, 12 | |
+| `ThreeTimesCapacity...`, one mask per scan | 10, 14 | |
+| `...WaitsBehindNewRequests`, 4,096 scans per mask | 8, 11 | |
+| `AFullPairGeneratesLittleMoreThanItsScansUse` | 6 | A ratio of 1.23, against a limit of 1.2 |
+
+CI runs one failing seed each of the first, second, fourth, eighth and ninth as an expected failure.
