@@ -333,6 +333,22 @@ def test_result_is_retracted_after_an_ineligible_correction_into_another_study_o
     check_retraction(site, original)
 
 
+def test_correction_into_another_study_that_only_the_filter_excludes_retracts_nothing(private_site):
+    site, metric_name = private_site, 'dicom_rechecks_total{outcome="misfiled"}'
+    site.gateway.pacs.allow_retrieval()
+    positive = site.send_first_image(AccessionNumber="A1", ViewPosition="PA")
+    site.restart_gateway(r"\[dicom\]", "[dicom]\nviews = ['PA']")
+    correction = change_scan(positive, StudyInstanceUID=uid.generate_uid(), ViewPosition="AP")
+    with site.index.lock:
+        site.index.move_study(site.study_uid, StudyInstanceUID=correction.StudyInstanceUID)
+        site.index.add_instances(correction)
+    assert send_scan(site.gateway, correction) == SKIPPED
+    recheck_count = site.gateway.get_metric(metric_name)
+    wait_until(lambda: site.gateway.get_metric(metric_name) >= recheck_count + 3, 120)
+    wait_for_queued_retractions(site)
+    assert not site.receiver.find_retractions(positive)
+
+
 def get_alert_detail(site, request_id):
     return run_command(site.gateway, "find", request_id=request_id)[0].get("recheck", {}).get("alert_detail", "")
 
@@ -555,6 +571,8 @@ def test_expiry_of_a_correction_changes_no_alert_of_its_predecessor(private_site
         return run_command(site.gateway, "find", request_id=request_id)[0].get("recheck", {})
 
     wait_until(lambda: "still returns" in get_recheck().get("alert_detail", ""), 120)
+    # A batch has the request at most twice, and a second recheck that fails in the drain stores the former state.
+    wait_until(lambda: site.gateway.get_metric('dicom_rechecks_total{outcome="misfiled"}') >= 3, 120)
     site.restart_gateway(r"\A", "result_retention_hours = 0.001\n")
     wait_until(lambda: len(run_command(site.gateway, "find", study_instance_uid=site.study_uid)) == 1, 120)
     site.index.obeys_rejection_notes = True

@@ -13,3 +13,9 @@
 
 **Cost.** One more read in the recheck of each corrected request. A restore rewrites the record of each undelivered message. An alert can concern an attempt that the receiver has refused, or a scan that
 was new during the restore.
+
+**Corrected after a test.** An independent tester of these fixes (a model) got a right result retracted, after a move with a view that only the site's filter excludes (`filtered_merge_retracts_result`). The
+recheck now verifies the image in its new study as it would in the former one. See `test_correction_into_another_study_that_only_the_filter_excludes_retracts_nothing`.
+
+**Left.** If the PACS has another accession number than a restored, undelivered message's image, the alert names an order that may never have been sent (`restore_alerts_unsent_order`). The message may have left
+with it before the PACS's update, and [nothing shows whether it has](unsent-result-is-retracted.md).

@@ -18,3 +18,6 @@ accepted after the restore's end, since that one repeats no lost request.
 
 **Corrected after a test.** An independent tester of the patients (a model) found a false alert once the correction had expired before its predecessor (`expired_correction_raises_false_alert`). A missing
 replacement is now also a cause of a review, which the predecessor stores, and only that keeps the alert after the expiry. See `test_expiry_of_a_correction_changes_no_alert_of_its_predecessor`.
+
+That test failed once in 26 runs: a recheck from the same batch failed during the drain and stored the former state, and the correction expired before the next one. The test now awaits a later
+batch. The failure also showed that the state before a rejection note hid the review from the same recheck, which now reads it first.

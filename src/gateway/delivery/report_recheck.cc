@@ -155,10 +155,10 @@ RecheckState add_copy_alert(const RecheckContext& context, const RecheckedReques
 // For a request whose pixels a successor has corrected. An alert can keep it beyond that successor's expiry, so a
 // missing replacement is also a cause of a review, which the stored state remembers.
 RecheckState check_replacement(const RecheckContext& context, const RecheckedRequest& request, RecheckState state,
-                               const SuccessorSummary& successors) {
+                               const SuccessorSummary& successors, bool had_review) {
   const std::vector<std::string> destinations = list_copy_destinations(request);
   std::set<std::string> replaced_destinations = successors.replaced_destinations;
-  if (!successors.has_last_successor && request.stored.recheck().review_digest().empty()) {
+  if (!successors.has_last_successor && !had_review) {
     replaced_destinations.insert(destinations.begin(), destinations.end());
   }
   state = add_copy_alert(context, request, state, replaced_destinations);
@@ -188,10 +188,15 @@ Result<RecheckState> check_excluded_correction(RecheckContext& context, const Re
       stored.skips_query() || list_copy_destinations(request).empty()) {
     return state;
   }
-  TWINFER_ASSIGN_OR_RETURN(const ImageVerdict correction, query_correction(context, request));
-  wire::ImageIdentifiers excluded_image = stored.origin().identifiers();
-  excluded_image.set_content_tags(stored.ineligible_content_tags());
-  state.set_is_retracted(correction.has_image && !has_other_content(excluded_image, correction.attributes));
+  // The same evidence as in the former study, since the site's filter alone says nothing against a result.
+  RecheckedRequest moved = request;
+  moved.stored.mutable_origin()->mutable_identifiers()->set_study_instance_uid(stored.correction_study_uid());
+  TWINFER_ASSIGN_OR_RETURN(
+      const RecheckVerdict correction,
+      context.verifier.verify_sent_report(context.client, moved, /*searches_study=*/true, kRecheckResponseTimeout));
+  // Without a retrieval, the new study itself shows that the PACS has the correction.
+  state.set_is_retracted((correction.state == ImageState::kConflicting && !correction.has_image) ||
+                         correction.may_be_excluded);
   return state;
 }
 
@@ -279,6 +284,7 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   TWINFER_ASSIGN_OR_RETURN(RecheckVerdict verdict, verify_image(/*searches_study=*/false));
   const RecheckState& previous = request.stored.recheck();
   const bool has_successor = !request.stored.superseding_id().empty();
+  const bool had_review = !previous.review_digest().empty();  // A note stores a state without it.
   const bool lacks_replacement = (previous.may_have_note() || previous.is_retracted()) && !has_successor;
   std::vector<ResultInstance> instances;
   if (!verdict.has_image || verdict.has_several_patients) {
@@ -340,7 +346,7 @@ Result<RecheckState> recheck_report(RecheckContext& context, const RecheckedRequ
   if (has_successor) {
     TWINFER_ASSIGN_OR_RETURN(successors, summarize_successors(context.database, request.id));
   }
-  state = has_successor && verdict.has_other_pixels ? check_replacement(context, request, state, successors)
+  state = has_successor && verdict.has_other_pixels ? check_replacement(context, request, state, successors, had_review)
                                                     : add_copy_alert(context, request, state, {});
   return check_order(context, request, state, verdict, successors);
 }
