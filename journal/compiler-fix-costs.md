@@ -16,8 +16,24 @@ The networks are not those of [the earlier runs](measured-models.md). `tools/exp
 | ViT-S/16 | 750 | 1,176.34 | 750 | 1,176.34 | 0.0011 |
 | EfficientNet-B0 | 591 | 739.74 | 529 | 695.76 | 0.0069 |
 
-ConvNeXt-T, ViT-B and ResNet-18 at 512x512 were **not compiled again**, for lack of processor time. The later [measurement at decision nodes](bugs/saturated-decision-hides-errors.md) is not in these runs.
-It changes only networks that have such a node.
+The later [measurement at decision nodes](bugs/saturated-decision-hides-errors.md) is not in these runs. It changes only networks that have such a node.
+
+## The largest networks
+
+These were compiled by `22ce2135` in the same way, with a Sigmoid for each label. ViT-B was fine-tuned for 23 steps, and the others for 40. The 512-pixel scans are enlarged copies. No test scan was out of range.
+
+| Network | 0.3.0: flights | MB | Now: flights | MB | Error |
+|---|---|---|---|---|---|
+| ResNet-18 at 512x512 | 97 | 229.64 | 97 | 229.64 | 0.0052 |
+| ConvNeXt-T | Not measured | | 479 | 742.67 | 0.0035 |
+| ViT-B/16 | Not measured | | 799 | 2,286.54 | 0.0018 |
+
+The last two compilations by 0.3.0 lacked processor time. [Earlier runs](measured-models.md#single-scans) with other weights had 907 and 2,510 MB.
+
+## Inactive units
+
+With the first version of [that fix](bugs/inactive-unit-hides-errors.md), which activated one channel per scan, both ResNet-18s kept the flights and MB of the first table. The fine-tuned one activates a channel in 5 of its Hessian scans, and the other in none.
+A newly fine-tuned MobileNetV3-L had 324 flights, 256.24 MB and the error 0.0063, and an EfficientNet-B0 538 flights, 701.30 MB and 0.0068. The other networks were not compiled again.
 
 ## The refused EfficientNet
 

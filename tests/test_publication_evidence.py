@@ -10,6 +10,7 @@ from conftest import REPOSITORY
 from harness.dicom_files import create_image_dataset, write_dataset
 from PIL import Image
 from small_models import write_scans
+from test_compiler_limits import KNOWN_ISSUE, check_promise
 
 pytest_plugins = ["compiler_fixtures"]
 
@@ -239,6 +240,9 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
         ("features", "the weights between the 8 channels of the heat map"),
         ("smaller_features", "the weights between the 8 channels of the heat map"),
         ("larger_features", "the weights between the 8 channels of the heat map"),
+        ("reversed_features", "the weights between the 8 channels of the heat map"),
+        ("split_features", "the weights between the 2 channels of the heat map"),
+        ("separate_head", CALIBRATION_ADVICE),
         ("attention", CALIBRATION_ADVICE),
         ("class_activation", CALIBRATION_ADVICE),
     ],
@@ -272,13 +276,32 @@ def test_heat_map_that_reveals_weights_is_refused(form, expected_message, publis
     elif form == "features_before_leaky_relu":
         maps[form] = builder.add_convolution(maps["features"], 8, 8, 1, 1)
         maps["features"] = builder.add_node("LeakyRelu", maps[form])
+    elif form == "reversed_features":
+        maps[form] = builder.add_slice(maps["features"], -1, -99, step=-1)
+    elif form == "separate_head":
+        maps[form] = builder.add_convolution(maps["features"], 8, 8, 1, 1)
+        means = builder.add_node("GlobalAveragePool", maps["features"])
+        maps["features"] = builder.add_node("Relu", builder.add_convolution(means, 8, 8, 1, 1))
     outputs = [builder.add_classifier(maps["features"]), *([maps[form]] if form in maps else [])]
+    if form == "split_features":
+        outputs += [builder.add_slice(maps["features"], start, start + 2) for start in range(0, 8, 2)]
     assert (
         expected_message in compile_model(builder.save_model(tmp_path / "model.onnx", *outputs), "--heat-maps").stdout
     )
     result = publish_remotely(tmp_path / "model.twm")
     assert result.returncode == 1
     assert expected_message in result.stderr
+
+
+@KNOWN_ISSUE
+def test_heat_map_beside_a_hidden_layer_of_its_shape_is_accepted(compile_model, tmp_path):
+    builder = GraphBuilder()
+    features = builder.add_node("Relu", builder.add_convolution(builder.add_stem(), 8, 8, 3, 3))
+    hidden, heat_map = (builder.add_convolution(features, 4, 8, 1, 1) for _ in range(2))
+    path = builder.save_model(
+        tmp_path / "model.onnx", builder.add_classifier(builder.add_node("Relu", hidden), 4), heat_map
+    )
+    check_promise("could solve for" not in compile_model(path, "--heat-maps").stdout, "no weights follow the heat map")
 
 
 def test_a_stored_model_of_an_earlier_release_is_published_again(cluster, publish_remotely, tmp_path):

@@ -14,7 +14,12 @@ That let a first layer with one filter pass, as another tester (a model) showed,
 
 An independent tester of the compiler (a model) passed that with one channel of the first layer, with a Resize and a Clip before it, and with a DenseNet's last BatchNormalization, of which the rewrites give the map its own copy.
 So a selection of channels is no layer, and the first layer is sought with and without a window over the scan. An output also follows the features if it is one layer further than they are from their non-linear sources,
-and that layer has their channel count. That can refuse a separate head of equal width.
+and that layer has their channel count.
+
+Another tester (a model) reordered the features, or split them over several maps. So the revealed tensor is sought through selections, and its maps' channels add up, if they are at least half of its own.
+That tester's classifier with as many hidden units as a separate map has channels was refused, so a copy must also have an activation with the map's positions.
+
+**Open.** A separate head whose hidden layer has the map's shape is refused, although it reveals nothing: `test_heat_map_beside_a_hidden_layer_of_its_shape_is_accepted`. Another width avoids that.
 
 **Rejected.** A refusal in the compiler: trials have two or three layers, and no hospital gets their maps. A flag that overrides it: it would become the first answer to the refusal.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <set>
 
 namespace twinfer::model {
@@ -35,13 +36,23 @@ bool is_nonlinear_node(const Node& node) {
          std::holds_alternative<MaxPool>(node.operation) || std::holds_alternative<Product>(node.operation);
 }
 
-// A convolution with at most one weight per output channel only selects and scales channels.
+// A convolution with at most one large weight per output channel only selects and scales channels. Its other weights
+// compensate the rounding.
 bool is_channel_selection(const CompiledModel& model, TensorIndex index) {
+  constexpr int64_t kMaxWeightRatio = 8;
   const Program& program = model.manifest.program;
   const Node& node = program.nodes[index];
+  const RingArray& weights = model.parameters[index].weights;
+  const auto get_magnitude = [](uint32_t weight) { return std::abs(int64_t{static_cast<int32_t>(weight)}); };
+  const int64_t max_magnitude = get_magnitude(std::ranges::max(weights, {}, get_magnitude));
+  const auto is_large = [&](uint32_t weight) { return kMaxWeightRatio * get_magnitude(weight) > max_magnitude; };
   return program.nodes[node.inputs[0]].shape.channel_count > 1 &&
-         std::cmp_less_equal(std::ranges::count_if(model.parameters[index].weights, std::identity()),
-                             node.shape.channel_count);
+         std::cmp_less_equal(std::ranges::count_if(weights, is_large), node.shape.channel_count);
+}
+
+bool is_trained_layer(const CompiledModel& model, TensorIndex index) {
+  const Program& program = model.manifest.program;
+  return is_weight_layer(program, program.nodes[index]) && !is_channel_selection(model, index);
 }
 
 // Indexed by node. `is_layer` gets a node's index and its inputs' depth.
@@ -72,8 +83,7 @@ bool follows_first_layer(const CompiledModel& model, TensorIndex tensor) {
           const auto* convolution = std::get_if<Convolution>(&node.operation);
           const bool filters_scan = depth.layer_count == 0 && convolution != nullptr &&
                                     convolution->window.rows.size * convolution->window.columns.size > 1;
-          return (counts_scan_filter && filters_scan) ||
-                 (is_weight_layer(program, node) && !is_channel_selection(model, index));
+          return (counts_scan_filter && filters_scan) || is_trained_layer(model, index);
         });
     return depths[tensor].layer_count == 1 && std::ranges::max(depths).layer_count > 1;
   });
@@ -92,17 +102,24 @@ std::set<TensorIndex> find_linear_sources(const Program& program, TensorIndex te
 
 // The output that one layer of weights separates from `features`, if any. The compiler may have given that output its
 // own copy of the linear nodes before `features`, so it also counts if it is one such layer further from their sources.
-std::optional<size_t> find_next_output(const Program& program, TensorIndex features) {
-  const auto is_layer = [&](TensorIndex index, WeightDepth) { return is_weight_layer(program, program.nodes[index]); };
+std::optional<size_t> find_next_output(const CompiledModel& model, TensorIndex features) {
+  const Program& program = model.manifest.program;
+  const ring::Shape& shape = program.nodes[features].shape;
+  const auto is_layer = [&](TensorIndex index, WeightDepth) { return is_trained_layer(model, index); };
   const std::vector<WeightDepth> depths = compute_weight_depths(program, {features}, is_layer);
   const std::vector<WeightDepth> source_depths =
       compute_weight_depths(program, find_linear_sources(program, features), is_layer);
   const size_t next_count = source_depths[features].layer_count + 1;
+  // A copy has an activation with the positions of `features`, and the next layer reads as many channels.
+  bool has_activation = false;
   bool has_next_layer = false;
   for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
-    has_next_layer |= is_layer(index, {}) && source_depths[index].layer_count == next_count &&
-                      program.nodes[program.nodes[index].inputs[0]].shape.channel_count ==
-                          program.nodes[features].shape.channel_count;
+    const Node& node = program.nodes[index];
+    const size_t layer_count = source_depths[index].layer_count;
+    has_activation |= is_nonlinear_node(node) && layer_count + 1 == next_count && node.shape.height == shape.height &&
+                      node.shape.width == shape.width;
+    has_next_layer |= has_activation && is_layer(index, {}) && layer_count == next_count &&
+                      program.nodes[node.inputs[0]].shape.channel_count == shape.channel_count;
   }
   for (size_t index = 0; index < program.outputs.size(); ++index) {
     const TensorIndex tensor = program.outputs[index].tensor;
@@ -114,7 +131,8 @@ std::optional<size_t> find_next_output(const Program& program, TensorIndex featu
 }
 
 // Indexed by node: the last layer of weights, or merge of different tensors, of which it is a function.
-std::vector<TensorIndex> find_revealed_tensors(const Program& program) {
+std::vector<TensorIndex> find_revealed_tensors(const CompiledModel& model) {
+  const Program& program = model.manifest.program;
   std::vector<TensorIndex> tensors;
   for (const Node& node : program.nodes) {
     std::set<TensorIndex> sources;
@@ -123,7 +141,8 @@ std::vector<TensorIndex> find_revealed_tensors(const Program& program) {
         sources.insert(tensors[input]);
       }
     }
-    tensors.push_back(sources.size() == 1 && !is_weight_layer(program, node) ? *sources.begin() : tensors.size());
+    tensors.push_back(sources.size() == 1 && !is_trained_layer(model, tensors.size()) ? *sources.begin()
+                                                                                      : tensors.size());
   }
   return tensors;
 }
@@ -133,7 +152,8 @@ std::vector<TensorIndex> find_revealed_tensors(const Program& program) {
 Status check_weight_exposure(const CompiledModel& model) {
   const Manifest& manifest = model.manifest;
   const Program& program = manifest.program;
-  const std::vector<TensorIndex> revealed_tensors = find_revealed_tensors(program);
+  const std::vector<TensorIndex> revealed_tensors = find_revealed_tensors(model);
+  std::map<TensorIndex, size_t> revealed_counts;  // Of the heat maps' channels so far.
   for (size_t index = 0; index < program.outputs.size(); ++index) {
     const OutputDescription& map = manifest.outputs[index];
     const TensorIndex tensor = program.outputs[index].tensor;
@@ -146,10 +166,14 @@ Status check_weight_exposure(const CompiledModel& model) {
                         "without that output",
                         map.name);
     }
-    if (map.map_labels.size() <= std::max<size_t>(manifest.labels.size(), 1)) {
+    // Without most of a layer's input channels, its linear system has no solution.
+    const TensorIndex features = revealed_tensors[tensor];
+    const size_t channel_count = revealed_counts[features] += map.map_labels.size();
+    if (channel_count <= std::max<size_t>(manifest.labels.size(), 1) ||
+        2 * channel_count < program.nodes[features].shape.channel_count) {
       continue;
     }
-    if (const std::optional<size_t> other_index = find_next_output(program, revealed_tensors[tensor])) {
+    if (const std::optional<size_t> other_index = find_next_output(model, features)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a hospital could solve for the weights between the {} channels of the heat map '{}' and the "
                         "output '{}'. Export the graph without that map",
