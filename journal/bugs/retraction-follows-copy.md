@@ -11,3 +11,5 @@
 **Cost.** The original keeps its result at a receiver that files by image. Its scores are the copy's, and it keeps its alert.
 
 **Test.** `test_retraction_follows_no_message_of_a_copy_with_another_uid`.
+
+**Corrected after a review.** A copy with another placer order number also counted, so the former order kept its result. See `test_copy_with_another_placer_order_replaces_no_result`.

@@ -93,6 +93,9 @@ std::vector<Replacement> list_replacements(Transaction& transaction, const Reque
   std::vector<RequestRow> successors = load_successors(transaction, row);
   if (successors.empty() && row.stored.value().recheck().is_retracted()) {
     successors = load_exposure_copies(transaction, row);
+    std::erase_if(successors, [&](RequestRow& copy) {
+      return has_other_order_number(subject, find_hl7_delivery(copy)->sent_subject());
+    });
   }
   for (RequestRow& successor : successors) {
     const wire::Delivery* delivery = find_hl7_delivery(successor);
