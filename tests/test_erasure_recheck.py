@@ -117,7 +117,12 @@ def test_erasure_waits_for_a_refused_correction_within_the_study(site):
     status = send_scan(site.gateway, change_scan(scan, BodyPartExamined="KNEE"))
     site.index.receives_sent_images = True
     assert status == SKIPPED
-    if erase_patient(site, "KNEE").status == 200 and not site.receiver.find_retractions(scan):
+
+    def erase_after_recheck():
+        response = erase_patient(site, "KNEE")
+        return "its recheck failed" not in response.json.get("error", "") and response
+
+    if wait_until(erase_after_recheck, 120).status == 200 and not site.receiver.find_retractions(scan):
         raise LostRetractionError
 
 
