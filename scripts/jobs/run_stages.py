@@ -68,7 +68,9 @@ def main() -> int:
     presets = list(dict.fromkeys(STAGES[stage][0] for stage in arguments.stages))
     passed_jobs = runner.run_phase("configure", [create_configure_job(preset) for preset in presets])
     presets = [preset for preset in presets if f"configure/{preset}" in passed_jobs]
-    release_jobs = list_earlier_release_jobs() if {"known_issues", "system", "throughput"} & set(arguments.stages) else []
+    release_jobs = (
+        list_earlier_release_jobs() if {"known_issues", "system", "throughput"} & set(arguments.stages) else []
+    )
     passed_jobs = runner.run_phase("build", [*factory.list_build_jobs(presets), *release_jobs])
     if not arguments.build_only:
         # After a failed build, a preset's executables may be missing or outdated.
