@@ -337,6 +337,7 @@ def test_correction_into_another_study_that_only_the_filter_excludes_retracts_no
     site, metric_name = private_site, 'dicom_rechecks_total{outcome="misfiled"}'
     site.gateway.pacs.allow_retrieval()
     positive = site.send_first_image(AccessionNumber="A1", ViewPosition="PA")
+    wait_for_status(site.gateway, positive, "pacs", "delivered")
     site.restart_gateway(r"\[dicom\]", "[dicom]\nviews = ['PA']")
     correction = change_scan(positive, StudyInstanceUID=uid.generate_uid(), ViewPosition="AP")
     with site.index.lock:
@@ -380,6 +381,7 @@ def test_order_of_an_earlier_attempt_raises_an_alert(site):
 
 def test_retraction_follows_no_message_of_a_copy_with_another_uid(site):
     positive = site.send_first_image(AcquisitionDate="20260102", AcquisitionTime="030500")
+    wait_for_status(site.gateway, positive, "pacs", "delivered")
     site.send_image(copy := change_scan(positive, SOPInstanceUID=uid.generate_uid()))
     original = site.read_message(copy)
     site.index.remove_instances(positive)
@@ -438,6 +440,7 @@ def test_result_is_retracted_although_its_correction_into_another_order_has_no_m
 
 def test_move_to_another_study_of_one_placer_order_retracts_nothing(site):
     positive = site.send_first_image(PlacerOrderNumberImagingServiceRequest="PL1")
+    wait_for_status(site.gateway, positive, "pacs", "delivered")
     site.index.move_study(site.study_uid, StudyInstanceUID=(study_uid := uid.generate_uid()))
     site.send_image(change_scan(positive, StudyInstanceUID=study_uid))
     wait_for_queued_retractions(site)
@@ -447,6 +450,7 @@ def test_move_to_another_study_of_one_placer_order_retracts_nothing(site):
 def test_result_is_retracted_after_a_late_refusal_of_its_correction(private_site):
     site = private_site
     original = site.read_message(positive := site.send_first_image())
+    wait_for_status(site.gateway, positive, "pacs", "delivered")
     site.gateway.store_scans([correction := change_scan(positive, PixelData=site.create_image("negative").PixelData)])
     control_id = get_control_id(site.read_message(correction))
     site.gateway.pacs.allow_retrieval()  # Only now can a recheck find the other pixels.
@@ -536,6 +540,7 @@ def test_result_gets_an_alert_once_its_correction_will_not_replace_it(private_si
     site.gateway.pacs.allow_retrieval()
     site.index.obeys_rejection_notes = True
     request_id = site.find_request(positive := site.send_first_image())["request_id"]
+    wait_for_status(site.gateway, positive, "pacs", "delivered")
     site.receiver.create_response = lambda message: format_acknowledgement(get_control_id(message), "AE")
     for seed in range(2):
         site.gateway.store_scans([correction := change_scan(positive, PixelData=create_scan(1000 + seed).PixelData)])
@@ -626,6 +631,7 @@ def test_restore_retracts_neither_a_replaced_nor_an_unsent_result(private_site):
     site.queue_image(unsent := site.create_image("positive"))
     assert send_scan(site.gateway, change_scan(unsent, ViewPosition="LL")) == SKIPPED
     site.send_image(negative := site.create_image("negative"))
+    wait_for_status(site.gateway, negative, "pacs", "delivered")
     site.queue_image(correction := change_scan(negative, PixelData=site.create_image("positive").PixelData))
     site.gateway.wait_for_outcomes()
     backup_directory = back_up_spool(site.gateway)
