@@ -123,6 +123,28 @@ def test_repeated_original_does_not_return_the_result_to_its_former_placer_order
     assert "ORDER2" not in [get_field(message, "OBR", 2) for message in receiver.find_retractions(scan)]
 
 
+class FormerOrderError(Exception):
+    """Distinguishes an expected failure from a failure of its set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=FormerOrderError, reason="only its predecessor's order defers a correction")
+def test_two_repeated_versions_do_not_return_the_result_to_a_former_placer_order(gateway, receiver):
+    gateway.pacs.allow_retrieval()
+    scan, orders = create_patient_scan(), ["ORDER1", "ORDER2", "ORDER3"]
+    versions = [change_scan(scan, PlacerOrderNumberImagingServiceRequest=order) for order in orders]
+    for version in versions:
+        submit_scan(gateway, version)
+        wait_for_delivery(gateway, version)
+    gateway.pacs.index.receives_sent_images = False
+    for version in versions[:2]:
+        submit_scan(gateway, version)
+        wait_for_cause_or_delivery(gateway, version, "another order number")
+    sent_orders = list_results(receiver, scan, "OBR", 2)
+    if sent_orders == [*orders, "ORDER2"]:
+        raise FormerOrderError
+    assert sent_orders == orders
+
+
 def test_order_number_that_the_pacs_assigns_withholds_no_correction(gateway, receiver):
     gateway.pacs.allow_retrieval()
     scan = deliver_scan(gateway, PlacerOrderNumberImagingServiceRequest="ORDER1")

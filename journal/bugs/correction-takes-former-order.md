@@ -17,6 +17,7 @@ later, a recheck raises `copy_orphaned` for the accession number. A later name i
 bounds the delay (`CauseWithAnEndBoundsTheDelay`). The repeated original of a placer order becomes overdue, like one with other pixels. One more read per attempt of a correction.
 
 The first version waited for any other number, so a PACS that assigns its own withheld each correction (`coerced_order_number_withholds_correction`, by an independent tester, a model).
-Now the second of two repeated former versions is sent, since the PACS has neither its order nor its predecessor's.
+Now the second of two repeated former versions is sent, since the PACS has neither its order nor its predecessor's. That stays open, with an expected failure. A fix would compare the
+orders of all earlier versions, and was not tried.
 
 **Tests.** The first four of `tests/test_archive_versions.py`.
