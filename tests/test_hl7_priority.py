@@ -392,6 +392,17 @@ def test_retraction_follows_no_message_of_a_copy_with_another_uid(site):
     check_retraction(site, original)
 
 
+def test_copy_with_another_placer_order_replaces_no_result(site):
+    attributes = {"AcquisitionDate": "20260102", "AcquisitionTime": "030600"}
+    positive = site.send_first_image(PlacerOrderNumberImagingServiceRequest="PL1", **attributes)
+    original = site.read_message(positive)
+    site.send_image(
+        change_scan(positive, SOPInstanceUID=uid.generate_uid(), PlacerOrderNumberImagingServiceRequest="PL2")
+    )
+    site.index.remove_instances(positive)
+    check_retraction(site, original)
+
+
 def test_message_that_has_left_after_the_backup_is_retracted_with_its_order_numbers(private_site):
     site = private_site
     site.queue_image(positive := site.create_image("positive", PlacerOrderNumberImagingServiceRequest="PL1"))
