@@ -223,6 +223,21 @@ def test_hidden_unit_that_calibration_never_activates_is_accurate(
         np.testing.assert_allclose(list(result["scores"].values()), outputs[output][0], rtol=0, atol=TOLERANCE)
 
 
+def test_dead_unit_hides_no_unit_of_a_finding(compile_model, evaluate_scans, healthy_scans, tmp_path):
+    builder = DetectorBuilder(0)
+    features = builder.add_features("image")
+    maximum = builder.add_node("GlobalMaxPool", builder.add_logits(features, 1, 4))
+    means = builder.add_node("GlobalAveragePool", features)
+    inputs = builder.add_node("Flatten", builder.add_node("Concat", maximum, means, axis=1))
+    hidden = builder.add_node("Gemm", inputs, *map(builder.add_constant, ([[1, 0, 0], [0, 1, 1]], [0, 0, -300])))
+    operands = map(builder.add_constant, ([[1], [1], [1]], -4))
+    output = builder.add_node("Sigmoid", builder.add_node("Gemm", builder.add_node("Relu", hidden), *operands))
+    path = builder.save_model(tmp_path / "model.onnx", output)
+    compile_model(path, activation=None, calibration=healthy_scans[0].parent)
+    for result, outputs in evaluate_scans(path, scored_count=15):
+        np.testing.assert_allclose(list(result["scores"].values()), outputs[output][0], rtol=0, atol=TOLERANCE)
+
+
 def test_relu_that_calibration_never_activates_hides_no_unreachable_tolerance(get_refusal, healthy_scans, tmp_path):
     builder = DetectorBuilder(0)
     maximum = builder.add_node("GlobalMaxPool", builder.add_logits(builder.add_features("image"), 1, 64))

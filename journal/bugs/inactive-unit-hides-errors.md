@@ -10,11 +10,12 @@ which are 0 behind an inactive ReLU. It then allocated bits for the factor 0.
 
 **Fix.** The *head activations* are the last rectifiers before the logits, and those of dense layers before them.
 
-- A channel is rare if under an eighth of the validation scans activate it. In each Hessian scan, the rare inactive channel with the largest effect gets the slope 1, if it adds a quarter to the active channels' variance.
+- A channel is rare if under an eighth of the validation scans activate it. In each Hessian scan, each rare inactive channel that adds a quarter to the active channels' variance gets the slope 1, up to 8 at once.
+  The first version took only the largest, so another tester (a model) hid the finding's unit behind a dead one with the bias -1000: 3 of 800 scans missed by up to 0.020, and now none does.
 - A spline's table is then also measured within its range, and the next dense layer's range and magnitudes include the activated unit. Without these, a HardSwish unit missed by 0.04, and a second layer put 5 of 15 scans near the boundary out of range.
 - The measured errors never lower the prediction for those scans. In any graph, a measured factor below 0.5 keeps the most precise allocation.
 
-The scripts now have no miss, and largest errors of 0.0032, 0.0039 and 0.0007.
+The scripts now have no miss.
 
 **Failed attempt.** Without the condition of rarity, an ordinary channel was activated in 29 scans of `test_preprocessing_in_the_graph`. That changed the weights' rounding, and a held-out copy missed the tolerance.
 
@@ -24,4 +25,4 @@ The scripts now have no miss, and largest errors of 0.0032, 0.0039 and 0.0007.
 
 **Cost.** See [the networks](../compiler-fix-costs.md).
 
-**Tests.** `test_hidden_unit_that_calibration_never_activates_is_accurate` and `test_relu_that_calibration_never_activates_hides_no_unreachable_tolerance`.
+**Tests.** `test_hidden_unit_that_calibration_never_activates_is_accurate`, `test_dead_unit_hides_no_unit_of_a_finding` and `test_relu_that_calibration_never_activates_hides_no_unreachable_tolerance`.

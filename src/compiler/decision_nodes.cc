@@ -16,6 +16,8 @@ constexpr float kMaxInactiveSlope = 0.75;
 constexpr double kMaxInactiveFraction = 0.01;
 // A channel with less of the active channels' variance adds under 12% to a score's error.
 constexpr double kMinDominantFraction = 0.25;
+// Per scan. A finding activates few channels, but the magnitudes do not tell its channel from a dead one.
+constexpr size_t kMaxActivatedCount = 8;
 constexpr int kBoundaryBisectionCount = 16;
 
 // A Sigmoid, a Softmax, a Clip, and any other function that is constant on both sides.
@@ -180,19 +182,24 @@ ChannelMask find_inactive_channels(const Matrix& result_gradient, const Matrix& 
   return (gradient.array().abs() <= kMaxInactiveSlope * result_gradient.array().abs()).colwise().all();
 }
 
-std::optional<Eigen::Index> activate_dominant_channel(const ChannelMask& is_rare, const Matrix& magnitudes,
-                                                      const Matrix& result_gradient, Matrix& gradient) {
+std::vector<Eigen::Index> activate_dominant_channels(const ChannelMask& is_rare, const Matrix& magnitudes,
+                                                     const Matrix& result_gradient, size_t scan, Matrix& gradient) {
   const auto sum_variances = [&](const Matrix& factors) -> ChannelVector {
     return (factors.cast<double>().array() * magnitudes.cast<double>().array()).square().colwise().sum();
   };
   const ChannelMask is_inactive = find_inactive_channels(result_gradient, gradient);
-  Eigen::Index channel = 0;
-  const double variance = (is_rare && is_inactive).select(sum_variances(result_gradient), 0).eval().maxCoeff(&channel);
-  if (!(variance > kMinDominantFraction * is_inactive.select(0, sum_variances(gradient)).sum())) {
-    return std::nullopt;
+  const double min_variance = kMinDominantFraction * is_inactive.select(0, sum_variances(gradient)).sum();
+  const ChannelMask is_dominant = is_rare && is_inactive && sum_variances(result_gradient) > min_variance;
+  const size_t group_count = (is_dominant.count() + kMaxActivatedCount - 1) / kMaxActivatedCount;
+  std::vector<Eigen::Index> channels;
+  size_t dominant_count = 0;
+  for (Eigen::Index channel = 0; channel < is_dominant.size(); ++channel) {
+    if (is_dominant[channel] && dominant_count++ % group_count == scan % group_count) {
+      gradient.col(channel) = result_gradient.col(channel);
+      channels.push_back(channel);
+    }
   }
-  gradient.col(channel) = result_gradient.col(channel);
-  return channel;
+  return channels;
 }
 
 std::vector<DecisionNode> list_inner_head_activations(const Graph& graph) {

@@ -32,10 +32,11 @@ using ChannelMask = Eigen::Array<bool, 1, Eigen::Dynamic>;
 // From one scan's gradients by such an activation's result and by its input.
 ChannelMask find_inactive_channels(const Matrix& result_gradient, const Matrix& gradient);
 
-// Gives the slope 1 to the rare channel that is inactive in this scan and would have the largest effect, unless that is
-// small beside the active channels'. The `magnitudes` of the inputs stand for their errors. Returns that channel.
-std::optional<Eigen::Index> activate_dominant_channel(const ChannelMask& is_rare, const Matrix& magnitudes,
-                                                      const Matrix& result_gradient, Matrix& gradient);
+// Gives the slope 1 to the rare channels that are inactive in this scan, and whose effect would not be small beside the
+// active channels'. Of many, `scan` selects a group. The `magnitudes` of the inputs stand for their errors. Returns
+// those channels.
+std::vector<Eigen::Index> activate_dominant_channels(const ChannelMask& is_rare, const Matrix& magnitudes,
+                                                     const Matrix& result_gradient, size_t scan, Matrix& gradient);
 
 // The head activations that precede another one, whose range must cover their channels' findings.
 std::vector<DecisionNode> list_inner_head_activations(const Graph& graph);

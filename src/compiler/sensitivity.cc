@@ -132,11 +132,10 @@ class SensitivityMeter {
     const std::shared_ptr<const ActivationFunction>& function = graph_.nodes[index].function;
     const ChannelMask is_rare = head_activities_.at(index).colwise().mean().array() < kMaxRareFraction;
     const Matrix magnitudes = input.cwiseAbs().cwiseMax(opened_input.cwiseAbs());
-    if (const std::optional<Index> channel =
-            activate_dominant_channel(is_rare, magnitudes, result_gradient, gradient)) {
+    for (const Index channel : activate_dominant_channels(is_rare, magnitudes, result_gradient, scan, gradient)) {
       result_.scores[scan].has_activated_channel = true;
       const double fraction = static_cast<double>(scan % kBatchSize + 1) / (kBatchSize + 1);
-      input.col(*channel).setConstant(static_cast<float>(function ? fraction * function->get_table_end() : 0));
+      input.col(channel).setConstant(static_cast<float>(function ? fraction * function->get_table_end() : 0));
     }
     if (function) {
       result_.splines.at(index).add_scan(scan, input, result_gradient);
