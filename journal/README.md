@@ -232,6 +232,7 @@ mechanism's formulas and rules.
 - [Review of single use with resumed sessions and pads in parts](tail-single-use-review.md)
 - [Review of secrecy and single use in the last fixes of 0.4.0](fixes-secrecy-review.md)
 - [Review of the tests that the last fixes of 0.4.0 changed](fixes-test-review.md)
+- [Review of the tests, promises and formats after 22ce2135](last-fixes-test-review.md)
 - [The open issues of servers and clients](open-server-issues.md)
 
 ## Measurements of earlier releases
