@@ -1,6 +1,6 @@
 # Review of the tests, promises and formats after 22ce2135
 
-An independent reviewer (a model) read every changed line of the tests, their harness, the CI scripts, the manual and the gateway's and servers' code from 22ce2135 to 4afb1f8e.
+An independent reviewer (a model) read every changed line of the tests, their harness, the CI scripts, the manual and the gateway's and servers' code from 22ce2135 to 4219305c.
 It built and ran nothing, and read neither `tests/harness/record` nor the compiler's code. No limit, seed or workload of an earlier test was eased. Two tests now avoid a condition
 under which they had failed: see objections 1 and 2.
 
@@ -62,9 +62,8 @@ The manual no longer lists the keys of `load`'s summary and history, which their
 | `correction_is_not_rechecked`, `restore_across_move_revives_erased_patient`, `restore_rebinds_unbound_request`, `previous_release_blocks_ledger_copy` | Open, each with a row, a line in the README and an expected failure |
 | `lost_request_keeps_wrong_report`, `failed_open_query_hides_copy` (256d4334), `failed_transfer_confirms_series_listing` (3e99780c), `separate_head_is_refused_as_features` (59ac785a), `erasure_skips_refused_correction` (f8860494, cf9a9242), `coerced_order_number_withholds_correction` (4f8f9897) | The script's case is fixed, and a row has what remains |
 | `saved_window_retracts_result`, `busy_decoders_block_retractions` (f27dcacd), `study_moves_whole_ct_study`, `large_unselected_instance_fails_study` (3e99780c) | The fix that caused them is undone, and its bug is listed again |
-| `former_patients_note_alerts_right_result` (dfa9ed3f) | The needless alert stays, now with a condition. Only the journal says so |
 | `upgrade_retracts_only_result`, `correction_during_restore_keeps_result` (6f69f05b) | They now raise an alert, and a person must correct the RIS. Only the journal says so |
-| `restore_alerts_unsent_order` | Open. It is a sentence among the limits, without a test |
+| `restore_alerts_unsent_order`, `former_patients_note_alerts_right_result` (whose alert has a condition since dfa9ed3f) | Open, with a row, but without an expected failure |
 | All others | Fixed, by the entries of `bugs/` that were added or changed since 22ce2135 |
 
 ## Formats and protocols
@@ -89,7 +88,7 @@ By reading, earlier data still opens, and `docs/reference/formats.md` is true. A
    With the default retention, hundreds of rechecks precede the expiry.
 3. `test_a_record_has_no_late_retraction` is not strict, and excuses every retraction that follows a correction's message, although only a lost acknowledgement remains as its cause.
 4. The fix of `busy_former_study_blocks_messages` has no test in the repository.
-5. Four rows of the known issues have no test, two have only a measurement, and the limits in the final list have none.
-6. A rejection note for an expired result deletes only one of its two documents, so a later correction raises a second alert. Only the journal says so.
+5. Five rows of the known issues have no test, three have only a measurement, and the limits in the final list have none.
+6. A rejection note for an expired result deletes only one of its two documents, so a later correction raises a second alert.
 7. `test_reimported_study_gets_a_new_report` [keeps a race](bugs/racy-process-tests.md).
 8. No tester has tried the fixes from 4f8f9897 on.
