@@ -249,6 +249,7 @@ mechanism's formulas and rules.
 - [What the fixes of 0.2.1 cost](fix-costs.md)
 - [What the fixes of 0.4.0 cost a gateway](fix-costs-0-4.md)
 - [What the second part of 0.4.0's fixes costs](fix-costs-second-part.md)
+- [What the third part of 0.4.0's fixes costs](fix-costs-third-part.md)
 - [What they cost the compiled networks](compiler-fix-costs.md)
 
 ## Bugs
