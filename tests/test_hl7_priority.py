@@ -333,10 +333,21 @@ def test_result_is_retracted_after_an_ineligible_correction_into_another_study_o
     check_retraction(site, original)
 
 
-def test_correction_into_another_study_that_only_the_filter_excludes_retracts_nothing(private_site):
+@pytest.mark.parametrize(
+    ("allows_retrieval", "order"),
+    [
+        (True, {"AccessionNumber": "A1"}),
+        (False, {"AccessionNumber": "A1"}),
+        (True, {"PlacerOrderNumberImagingServiceRequest": "PL1"}),
+    ],
+)
+def test_correction_into_another_study_that_only_the_filter_excludes_retracts_nothing(
+    private_site, allows_retrieval, order
+):
     site, metric_name = private_site, 'dicom_rechecks_total{outcome="misfiled"}'
-    site.gateway.pacs.allow_retrieval()
-    positive = site.send_first_image(AccessionNumber="A1", ViewPosition="PA")
+    if allows_retrieval:
+        site.gateway.pacs.allow_retrieval()
+    positive = site.send_first_image(**order, ViewPosition="PA")
     wait_for_status(site.gateway, positive, "pacs", "delivered")
     site.restart_gateway(r"\[dicom\]", "[dicom]\nviews = ['PA']")
     correction = change_scan(positive, StudyInstanceUID=uid.generate_uid(), ViewPosition="AP")

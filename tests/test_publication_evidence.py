@@ -242,6 +242,8 @@ def test_saturated_scores_do_not_count(compile_model, tmp_path):
         ("larger_features", "the weights between the 8 channels of the heat map"),
         ("reversed_features", "the weights between the 8 channels of the heat map"),
         ("split_features", "the weights between the 2 channels of the heat map"),
+        ("dominant_weight", "the weights between the 8 channels of the heat map"),
+        ("sliced_features", "the weights between the 8 channels of the heat map"),
         ("separate_head", CALIBRATION_ADVICE),
         ("attention", CALIBRATION_ADVICE),
         ("class_activation", CALIBRATION_ADVICE),
@@ -282,7 +284,15 @@ def test_heat_map_that_reveals_weights_is_refused(form, expected_message, publis
         maps[form] = builder.add_convolution(maps["features"], 8, 8, 1, 1)
         means = builder.add_node("GlobalAveragePool", maps["features"])
         maps["features"] = builder.add_node("Relu", builder.add_convolution(means, 8, 8, 1, 1))
+    elif form == "sliced_features":
+        wide_features = builder.add_node("Relu", builder.add_convolution(maps["features"], 24, 8, 1, 1))
+        maps[form] = maps["features"] = builder.add_slice(wide_features, 0, 8)
     outputs = [builder.add_classifier(maps["features"]), *([maps[form]] if form in maps else [])]
+    if form == "dominant_weight":
+        weights = np.full((3, 8), 0.05)
+        weights[0, 0] = 1
+        builder.initializers[-1].raw_data = weights.astype(np.float32).tobytes()
+        outputs.append(maps["features"])
     if form == "split_features":
         outputs += [builder.add_slice(maps["features"], start, start + 2) for start in range(0, 8, 2)]
     assert (

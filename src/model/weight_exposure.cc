@@ -100,12 +100,14 @@ std::set<TensorIndex> find_linear_sources(const Program& program, TensorIndex te
   return sources;
 }
 
+using LayerPredicate = std::function<bool(TensorIndex)>;
+
 // The output that one layer of weights separates from `features`, if any. The compiler may have given that output its
 // own copy of the linear nodes before `features`, so it also counts if it is one such layer further from their sources.
-std::optional<size_t> find_next_output(const CompiledModel& model, TensorIndex features) {
-  const Program& program = model.manifest.program;
+std::optional<size_t> find_next_output(const Program& program, const LayerPredicate& has_weights,
+                                       TensorIndex features) {
   const ring::Shape& shape = program.nodes[features].shape;
-  const auto is_layer = [&](TensorIndex index, WeightDepth) { return is_trained_layer(model, index); };
+  const auto is_layer = [&](TensorIndex index, WeightDepth) { return has_weights(index); };
   const std::vector<WeightDepth> depths = compute_weight_depths(program, {features}, is_layer);
   const std::vector<WeightDepth> source_depths =
       compute_weight_depths(program, find_linear_sources(program, features), is_layer);
@@ -131,8 +133,7 @@ std::optional<size_t> find_next_output(const CompiledModel& model, TensorIndex f
 }
 
 // Indexed by node: the last layer of weights, or merge of different tensors, of which it is a function.
-std::vector<TensorIndex> find_revealed_tensors(const CompiledModel& model) {
-  const Program& program = model.manifest.program;
+std::vector<TensorIndex> find_revealed_tensors(const Program& program, const LayerPredicate& has_weights) {
   std::vector<TensorIndex> tensors;
   for (const Node& node : program.nodes) {
     std::set<TensorIndex> sources;
@@ -141,18 +142,15 @@ std::vector<TensorIndex> find_revealed_tensors(const CompiledModel& model) {
         sources.insert(tensors[input]);
       }
     }
-    tensors.push_back(sources.size() == 1 && !is_trained_layer(model, tensors.size()) ? *sources.begin()
-                                                                                      : tensors.size());
+    tensors.push_back(sources.size() == 1 && !has_weights(tensors.size()) ? *sources.begin() : tensors.size());
   }
   return tensors;
 }
 
-}  // namespace
-
-Status check_weight_exposure(const CompiledModel& model) {
+Status check_maps(const CompiledModel& model, const LayerPredicate& has_weights) {
   const Manifest& manifest = model.manifest;
   const Program& program = manifest.program;
-  const std::vector<TensorIndex> revealed_tensors = find_revealed_tensors(model);
+  const std::vector<TensorIndex> revealed_tensors = find_revealed_tensors(program, has_weights);
   std::map<TensorIndex, size_t> revealed_counts;  // Of the heat maps' channels so far.
   for (size_t index = 0; index < program.outputs.size(); ++index) {
     const OutputDescription& map = manifest.outputs[index];
@@ -173,7 +171,7 @@ Status check_weight_exposure(const CompiledModel& model) {
         2 * channel_count < program.nodes[features].shape.channel_count) {
       continue;
     }
-    if (const std::optional<size_t> other_index = find_next_output(model, features)) {
+    if (const std::optional<size_t> other_index = find_next_output(program, has_weights, features)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a hospital could solve for the weights between the {} channels of the heat map '{}' and the "
                         "output '{}'. Export the graph without that map",
@@ -181,6 +179,15 @@ Status check_weight_exposure(const CompiledModel& model) {
     }
   }
   return {};
+}
+
+}  // namespace
+
+// A trained layer with one dominant weight resembles a selection, so the maps must pass with both interpretations.
+Status check_weight_exposure(const CompiledModel& model) {
+  const Program& program = model.manifest.program;
+  TWINFER_RETURN_IF_ERROR(check_maps(model, [&](TensorIndex index) { return is_trained_layer(model, index); }));
+  return check_maps(model, [&](TensorIndex index) { return is_weight_layer(program, program.nodes[index]); });
 }
 
 }  // namespace twinfer::model

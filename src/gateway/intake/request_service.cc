@@ -82,6 +82,7 @@ class ScanDecoder {
   Result<ImageInspection> inspect_image(const model::Manifest& manifest) {
     Result<RingArray> input = prepare_scan(manifest);
     const bool is_ineligible = !input.is_ok() && imaging::find_ineligibility_cause(input.get_error());
+    const bool is_filtered = is_ineligible && !is_excluded_by_model(manifest);
     imaging::PixelTask task = create_task(manifest);
     task.checks_content &= input.is_ok();
     const Result<imaging::PreprocessedImage>& image = file_.run_task(task);
@@ -89,10 +90,10 @@ class ScanDecoder {
       input = image.is_ok() ? model::quantize_pixels(manifest, image->pixels) : Result<RingArray>(image.get_error());
     }
     if (input.is_ok()) {
-      return ImageInspection{*std::move(input), encode_preview(image->preview).second, is_ineligible};
+      return ImageInspection{*std::move(input), encode_preview(image->preview).second, is_ineligible, is_filtered};
     }
     TWINFER_RETURN_IF_ERROR(input.get_error().code == ErrorCode::kUnavailable ? Status(input.get_error()) : Status());
-    return ImageInspection{.is_ineligible = is_ineligible};
+    return ImageInspection{.is_ineligible = is_ineligible, .is_filtered = is_filtered};
   }
 
  private:
@@ -111,6 +112,12 @@ class ScanDecoder {
 
   Result<RingArray> prepare_scan(const model::Manifest& manifest) {
     return model::prepare_scan(file_, manifest, select_site_filter(options_, manifest), needs_preview(manifest));
+  }
+
+  bool is_excluded_by_model(const model::Manifest& manifest) {
+    const imaging::SiteFilter filter = {.approved_views = options_.site_filter.approved_views};
+    const Result<RingArray> input = model::prepare_scan(file_, manifest, filter, needs_preview(manifest));
+    return !input.is_ok() && imaging::find_ineligibility_cause(input.get_error());
   }
 
   // Empty for a null `preview`.

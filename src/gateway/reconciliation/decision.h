@@ -40,6 +40,7 @@ struct InputSummary {
   std::string input_digest;  // Empty if the image cannot be decoded for that version.
   PreviewDigests preview;
   bool is_ineligible = false;
+  bool is_filtered = false;  // Only the site's filter makes it ineligible.
 };
 
 // The order of a message relative to the stored events.

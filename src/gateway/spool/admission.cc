@@ -402,7 +402,7 @@ Result<std::vector<Result<Acceptance>>> Admission::admit_requests(std::span<cons
       TWINFER_ASSIGN_OR_RETURN(const ImageInspection inspection, requests.front().inspect_image(version->manifest));
       inputs[version->id.to_bytes()] = {
           inspection.input ? compute_input_digest(instance_digest, *inspection.input) : "", inspection.preview_digests,
-          inspection.is_ineligible};
+          inspection.is_ineligible, inspection.is_filtered};
     }
     TWINFER_RETURN_IF_ERROR(
         database_.run_concurrent(list_lock_subjects(requests.front(), identity), attempt_admission));

@@ -15,6 +15,7 @@ struct ImageInspection {
   std::optional<RingArray> input;  // Whether or not the image is eligible. Absent if it cannot be decoded.
   PreviewDigests preview_digests;
   bool is_ineligible = false;
+  bool is_filtered = false;  // Only the site's filter makes it ineligible.
 };
 
 // One model's part of a submission.

@@ -81,12 +81,12 @@ void record_correction_study(const wire::ImageIdentifiers& correction, const std
   stored.set_correction_study_uid(keeps_order ? "" : correction.study_instance_uid());
 }
 
-// A changed filter may also exclude an unchanged image, which says nothing against its result.
+// The site's filter says nothing against a result, and neither does the exclusion of an unchanged image.
 void record_refused_correction(const RefusalEvent& refusal, RequestRow& row) {
   wire::SpooledRequest& stored = row.stored.value();
   record_correction_study(refusal.identifiers, refusal.key.order_digest, row);
   const auto input = refusal.inputs.find(stored.version_id());
-  if (input != refusal.inputs.end() && input->second.is_ineligible &&
+  if (input != refusal.inputs.end() && input->second.is_ineligible && !input->second.is_filtered &&
       (input->second.input_digest != stored.input_digest() ||
        row.get_image().content_tags() != refusal.identifiers.content_tags())) {
     stored.set_ineligible_content_tags(refusal.identifiers.content_tags());
