@@ -145,6 +145,22 @@ def test_two_repeated_versions_do_not_return_the_result_to_a_former_placer_order
     assert sent_orders == orders
 
 
+@pytest.mark.xfail(strict=True, raises=FormerOrderError, reason="an added number changes the order's digest")
+def test_repeated_original_does_not_return_the_result_if_the_pacs_adds_an_order_number(gateway, receiver):
+    gateway.pacs.allow_retrieval()
+    original = deliver_scan(gateway, PlacerOrderNumberImagingServiceRequest="ORDER1")
+    submit_scan(gateway, correction := change_scan(original, PlacerOrderNumberImagingServiceRequest="ORDER2"))
+    wait_for_delivery(gateway, correction)
+    gateway.pacs.index.receives_sent_images = False
+    gateway.pacs.index.add_instances(change_scan(correction, FillerOrderNumberImagingServiceRequest="FILLER"))
+    submit_scan(gateway, original)
+    wait_for_cause_or_delivery(gateway, original, "another order number")
+    sent_orders = list_results(receiver, original, "OBR", 2)
+    if sent_orders == ["ORDER1", "ORDER2", "ORDER1"]:
+        raise FormerOrderError
+    assert sent_orders == ["ORDER1", "ORDER2"]
+
+
 def test_order_number_that_the_pacs_assigns_withholds_no_correction(gateway, receiver):
     gateway.pacs.allow_retrieval()
     scan = deliver_scan(gateway, PlacerOrderNumberImagingServiceRequest="ORDER1")

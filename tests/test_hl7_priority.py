@@ -414,6 +414,24 @@ def test_copy_with_another_placer_order_replaces_no_result(site):
     check_retraction(site, original)
 
 
+class LateRetractionError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LateRetractionError, reason="the former placer order needs that retraction")
+def test_retraction_follows_no_copy_of_its_accession_number(site):
+    attributes = {"AcquisitionDate": "20260102", "AcquisitionTime": "030700", "AccessionNumber": "A7"}
+    positive = site.send_first_image(PlacerOrderNumberImagingServiceRequest="PL1", **attributes)
+    wait_for_status(site.gateway, positive, "pacs", "delivered")
+    copy = change_scan(positive, SOPInstanceUID=uid.generate_uid(), PlacerOrderNumberImagingServiceRequest="PL2")
+    site.send_image(copy)
+    site.index.remove_instances(positive)
+    wait_until(lambda: site.find_request(positive).get("recheck", {}).get("rejected_instance_uids"), 120)
+    wait_for_queued_retractions(site)
+    if site.receiver.find_retractions(positive) and len(site.receiver.find_messages(copy)) == 1:
+        raise LateRetractionError
+
+
 def test_message_that_has_left_after_the_backup_is_retracted_with_its_order_numbers(private_site):
     site = private_site
     site.queue_image(positive := site.create_image("positive", PlacerOrderNumberImagingServiceRequest="PL1"))

@@ -26,3 +26,6 @@ That tester's classifier with as many hidden units as a separate map has channel
 **Limit.** Versions that are already published stay. Deeper maps, like scores, still help to train a copy.
 
 **Test.** `test_heat_map_that_reveals_weights_is_refused`. It replaces an expected failure that awaited the refusal from the compiler.
+
+**A regression.** A further tester (a model) showed that following selections passed two graphs that had been refused: a classifier with one dominant weight counted as a selection,
+and a map of a small Slice counted as too few channels. The maps must now pass both with and without following selections. The forms `dominant_weight` and `sliced_features` of the test failed before.
