@@ -28,7 +28,7 @@ They were chosen before the first run, and none was repeated or replaced. Two ra
 | 1505 | PostgreSQL, no, yes | `--rate 1.5` | Unready (2) |
 | 1506 | SQLite, yes, yes | | Held |
 | 1507 | PostgreSQL, yes, yes | `--restores --rate 1.5` | Lost result (7), late W (3), withdrawn attempt (3) |
-| 1508 | SQLite, no, no | | Still running |
+| 1508 | SQLite, no, no | | Held |
 | 1509 | PostgreSQL, no, no | `--restores --rate 1.5` | Lost result (4) |
 | 1510 | SQLite, yes, no | `--restores` | Held |
 | 1511 | PostgreSQL, yes, no | `--rate 1.5` | Held |
