@@ -92,3 +92,7 @@ By reading, earlier data still opens, and `docs/reference/formats.md` is true. A
 6. A rejection note for an expired result deletes only one of its two documents, so a later correction raises a second alert.
 7. `test_reimported_study_gets_a_new_report` [keeps a race](bugs/racy-process-tests.md).
 8. No tester has tried the fixes from 4f8f9897 on.
+
+## After the review
+
+One later commit changed the heat maps' check and the stored exclusion of a correction. It added cases to two tests, and the later commits added two expected failures. No reviewer or tester has seen them.
